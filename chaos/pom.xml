@@ -27,6 +27,10 @@
     </dependency>
     <dependency>
       <groupId>io.spatefs</groupId>
+      <artifactId>spate-observability</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
       <artifactId>spate-testing</artifactId>
     </dependency>
   </dependencies>

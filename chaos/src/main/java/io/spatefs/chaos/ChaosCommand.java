@@ -6,6 +6,7 @@ import io.spatefs.chaos.scenario.StampedeScenario;
 import io.spatefs.chaos.scenario.StormScenario;
 import io.spatefs.chaos.scenario.SubtreeScenario;
 import io.spatefs.chaos.scenario.ZombieScenario;
+import io.spatefs.chaos.scenario.ZoneScenario;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,6 +58,14 @@ public final class ChaosCommand {
         showDefaultValues = true,
         description = "Changes what many clients cache, and what a frozen or killed mount caches.")
     int runMounts(@Mixin ChaosRun run, @Mixin MountScenario scenario) throws IOException {
+      return run.execute(scenario);
+    }
+
+    @Command(
+        name = "zone",
+        showDefaultValues = true,
+        description = "Cuts the power of one zone, and restores it.")
+    int runZone(@Mixin ChaosRun run, @Mixin ZoneScenario scenario) throws IOException {
       return run.execute(scenario);
     }
 

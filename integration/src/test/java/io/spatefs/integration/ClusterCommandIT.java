@@ -7,6 +7,7 @@ import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.platform.local.Role;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.config.Zones;
 import io.spatefs.testing.PostgresDirectory;
 import io.spatefs.testing.TestPorts;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -206,6 +208,32 @@ class ClusterCommandIT {
     String secret = Files.readString(secretFile);
     runCluster(arguments).assertError("already exists");
     assertThat(secretFile).hasContent(secret);
+  }
+
+  @Test
+  void initRefusesBadZonesAndWritesNothing() throws IOException {
+    Map<String, String> errorsByZones =
+        Map.of(
+            "a=s1,n1 b=s2", "no entry for s3:7000",
+            "a=s1,s2,n1 b=s3", "expected at least 3 zones",
+            "a=s1,n1 b=s2 c=s3,s1", "two entries for s1",
+            "a=s1,n1 b=s2 c=s3,s4", "[s4]",
+            "s1", "expected NAME=HOST");
+    for (Map.Entry<String, String> error : errorsByZones.entrySet()) {
+      runInit(error.getKey()).assertError(error.getValue());
+      assertThat(cluster.getClientConfig()).doesNotExist();
+    }
+
+    runInit("a=s1,n1 b=s2 c=s3").requireOutput();
+
+    assertThat(Zones.fromSettings(cluster.loadSettings()).findZone("n1:7006")).isEqualTo("a");
+  }
+
+  private Cli.Result runInit(String zones) throws IOException {
+    return runCluster(
+        ("init --stores=s1,s2,s3 --coordinators=s1,s2,s3 --invokers=n1 --zone="
+                + zones.replace(" ", " --zone="))
+            .split(" "));
   }
 
   private Cli.Result runCluster(String... arguments) throws IOException {

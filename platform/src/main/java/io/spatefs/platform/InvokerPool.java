@@ -3,6 +3,7 @@ package io.spatefs.platform;
 import com.google.common.collect.Sets;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.config.Zones;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
@@ -46,8 +47,11 @@ public final class InvokerPool implements FunctionPlatform {
   public InvokerPool(EventLoop loop, Network network, Settings settings) {
     this.loop = loop;
     this.network = network;
+    Zones zones = Zones.fromSettings(settings);
     invokers =
-        settings.getAddresses(Setting.INVOKER_ADDRESSES).stream().map(InvokerLink::new).toList();
+        settings.getAddresses(Setting.INVOKER_ADDRESSES).stream()
+            .map(address -> new InvokerLink(address, zones.requireZone(address)))
+            .toList();
   }
 
   /** Connects to the invokers. Must be called on the event loop. */
@@ -142,6 +146,7 @@ public final class InvokerPool implements FunctionPlatform {
 
   private final class InvokerLink implements Network.Handler {
     private final String address;
+    private final String zone;
     private final Map<Long, Consumer<Boolean>> calls = new HashMap<>();
     private final Set<Long> listedIds = new HashSet<>();
 
@@ -154,15 +159,18 @@ public final class InvokerPool implements FunctionPlatform {
     private int silentCheckCount;
     private long lastCallId;
 
-    InvokerLink(String address) {
+    InvokerLink(String address, String zone) {
       this.address = address;
+      this.zone = zone;
     }
 
     Host describeHost(boolean discovering) {
       List<Long> instanceIds = List.copyOf(Sets.union(listedIds, requestedIds));
       return new Host(
           address,
+          zone,
           state.getCoreCount(),
+          state.getCapacity(),
           state.getStealPercent(),
           instanceIds,
           instanceIds.size() < (discovering ? 1 : state.getCapacity()));

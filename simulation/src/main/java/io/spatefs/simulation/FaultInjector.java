@@ -3,6 +3,7 @@ package io.spatefs.simulation;
 import static io.spatefs.simulation.runtime.Scheduler.MILLISECOND;
 import static io.spatefs.simulation.runtime.Scheduler.SECOND;
 
+import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.simulation.cluster.SimulatedCluster;
 import io.spatefs.simulation.runtime.LinkFaults;
@@ -71,6 +72,9 @@ final class FaultInjector {
     enableFault(() -> selectNamenode(this::delayGrants));
     enableFault(this::partitionNetwork);
     enableFault(() -> selectNamenode(process -> process.throttle(0.2, drawDurationNanos())));
+    if (cluster.getOptions().settings().isSet(Setting.ZONES)) {
+      faults.addAll(Collections.nCopies(1 + faults.size() / 4, this::cutZonePower));
+    }
     if (workload.hasMounts()) {
       enableFault(() -> workload.selectMount(this::freezeProcess));
       enableFault(() -> workload.selectMount(this::partitionProcess));
@@ -278,6 +282,21 @@ final class FaultInjector {
             partition -> (partitionMask >> partition & 1) != 0,
             caller -> everyCaller || caller == process,
             drawDurationNanos());
+  }
+
+  /** The shards that the zone led elect other leaders meanwhile. */
+  private void cutZonePower() {
+    if (cluster.getPlatform().hasPower()) {
+      int zoneCount = cluster.getCoordinators().size();
+      int zoneIndex = scheduler.getRandom().nextInt(zoneCount);
+      cluster.getPlatform().cutPower(zoneIndex, 4 * drawDurationNanos());
+      cluster
+          .getStore()
+          .startOutage(
+              partition -> partition % zoneCount == zoneIndex,
+              _ -> true,
+              scheduler.drawNanos(400 * MILLISECOND, 800 * MILLISECOND));
+    }
   }
 
   private void stepWallClock() {

@@ -49,7 +49,8 @@ public final class Simulation {
   /** Throws an {@link AssertionError} if a check fails, and whatever production code throws. */
   public static Totals runSeed(long seed, @Nullable Consumer<String> traceSink) {
     Scheduler scheduler = new Scheduler(seed, traceSink);
-    ClusterOptions options = ClusterOptions.drawOptions(scheduler);
+    ClusterOptions drawn = ClusterOptions.drawOptions(scheduler);
+    ClusterOptions options = seed % 5 == 0 ? drawn.withZones() : drawn;
     scheduler.traceEvent(() -> options.getNamenodeOptions().toString());
     SimulatedCluster cluster = new SimulatedCluster(scheduler, options);
     cluster

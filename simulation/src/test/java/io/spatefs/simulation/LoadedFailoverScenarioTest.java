@@ -4,46 +4,24 @@ import static io.spatefs.simulation.runtime.Scheduler.MILLISECOND;
 import static io.spatefs.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spatefs.client.Requests;
-import io.spatefs.client.core.ClientMode;
-import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.ClusterOptions;
-import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Bounds the longest operation of direct and light sessions that each have many in flight. */
 class LoadedFailoverScenarioTest {
-  private static final int CLIENT_COUNT = 8;
-  private static final int WORKER_COUNT = 48;
   private static final int FAULT_COUNT = 4;
 
   private final Scenario scenario = new Scenario(ClusterOptions.createDefault(6, 64));
-  private final List<SimulatedClient> clients = new ArrayList<>();
-  private long longestNanos;
-  private int runningWorkerCount = WORKER_COUNT;
-  private boolean stopped;
 
   /** A {@code freezeMillis} of 0 kills the instance. */
   @ParameterizedTest(name = "freezeMillis={0}")
   @CsvSource({"0,200", "280,450", "20000,450"})
   void lostInstanceStallsEveryOperationBriefly(long freezeMillis, long maxStallMillis) {
-    for (int index = 0; index < CLIENT_COUNT; index++) {
-      clients.add(
-          scenario.cluster.addClient(
-              Principal.SERVER, index < 2 ? ClientMode.DIRECT : ClientMode.LIGHT));
-    }
-    for (int index = 0; index < WORKER_COUNT; index++) {
-      runStep(scenario.makeDirectory(SpatePath.ROOT.resolve("w" + index)), 0);
-    }
+    SteadyLoad load = new SteadyLoad(scenario);
     scenario.scheduler.runFor(3 * SECOND);
 
     for (SimulatedProcess target : scenario.cluster.getNamenodes().subList(0, FAULT_COUNT)) {
@@ -54,42 +32,8 @@ class LoadedFailoverScenarioTest {
       }
       scenario.scheduler.runFor(3 * SECOND);
     }
-    stopped = true;
-    scenario.waitUntil(() -> runningWorkerCount == 0);
+    load.stopWorkers();
 
-    assertThat(Duration.ofNanos(longestNanos)).isLessThan(Duration.ofMillis(maxStallMillis));
-  }
-
-  private void runStep(SpatePath root, int step) {
-    if (stopped) {
-      runningWorkerCount--;
-      return;
-    }
-    long startNanos = scenario.scheduler.getNanos();
-    scenario
-        .scheduler
-        .drawElement(clients)
-        .startOperation(
-            createRequest(root, step),
-            reply -> {
-              assertThat(reply.getStatus()).isEqualTo(Status.OK);
-              longestNanos = Math.max(longestNanos, scenario.scheduler.getNanos() - startNanos);
-              scenario.scheduler.schedule(
-                  scenario.scheduler.drawNanos(20 * MILLISECOND, 100 * MILLISECOND),
-                  () -> runStep(root, step + 1));
-            });
-  }
-
-  private static ClientRequest.Builder createRequest(SpatePath root, int step) {
-    SpatePath directory = root.resolve("d" + step / 6);
-    SpatePath output = root.resolve("output");
-    return switch (step % 6) {
-      case 0 -> Requests.mkdir(directory, Requests.DEFAULT_DIRECTORY_MODE);
-      case 1 -> Scenario.createFile(directory.resolve("f"));
-      case 2 -> Requests.rename(directory.resolve("f"), output, true);
-      case 3 -> Requests.stat(output);
-      case 4 -> Requests.list(root, 10);
-      default -> Requests.delete(directory, false);
-    };
+    assertThat(load.takeLongestLatency()).isLessThan(Duration.ofMillis(maxStallMillis));
   }
 }

@@ -1,25 +1,20 @@
 package io.spatefs.store;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.TreeMultiset;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.spatefs.protocol.config.Zones;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreAdminRequest;
 import io.spatefs.protocol.wire.StoreAdminRequest.MoveReplica;
 import io.spatefs.protocol.wire.StoreNodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 
 /** Plans and drives online moves of replicas. An interrupted command can simply be repeated. */
 public final class ReplicaMover {
@@ -37,18 +32,36 @@ public final class ReplicaMover {
 
   /** Moves every replica of {@code source}, which may be dead, to {@code target}. */
   public void replaceNode(String source, String target) {
-    List<MoveReplica> moves = new ArrayList<>();
-    for (ShardView shard : waitForPlacement(source).shards()) {
-      if (shard.getVoterAddresses().contains(source)) {
-        if (shard.getVoterAddresses().contains(target)) {
-          throw new StoreException(
-              "store node %s already has a replica of shard %d".formatted(target, shard.shard()));
-        }
-        moves.add(createMove(shard.shard(), source, target));
-      }
+    StoreStatus status = waitForPlacement(source);
+    List<MoveReplica> moves =
+        Placement.fromStatus(status).listShards(source).stream()
+            .map(shard -> Placement.createMove(shard, source, target))
+            .toList();
+    if (!moves.isEmpty()) {
+      Placement placement = Placement.fromStatus(includeTargets(status, List.of(target)));
+      moves.forEach(move -> requireAllowed(placement, move, ""));
+      setRetired(target, false);
     }
+    retireNode(source, moves);
+  }
+
+  /** The mark comes first, so that no rebuild chooses {@code source} meanwhile. */
+  private void retireNode(String source, List<MoveReplica> moves) {
+    setRetired(source, true);
     executeMoves(moves);
     requireNoReplica(source);
+  }
+
+  /** Does nothing to a node that does not answer. */
+  private void setRetired(String address, boolean retired) {
+    admin.sendRequest(address, StoreAdminRequest.newBuilder().setSetRetired(retired).build());
+  }
+
+  private static void requireAllowed(Placement placement, MoveReplica move, String prefix) {
+    Optional<String> conflict = placement.findConflict(move);
+    if (conflict.isPresent()) {
+      throw new StoreException(prefix + conflict.get());
+    }
   }
 
   /** Accepts a {@code source} that had replicas earlier, so that a command can be repeated. */
@@ -93,126 +106,59 @@ public final class ReplicaMover {
 
   /** Moves an even share of the replicas, and of the preferred leaders, to {@code target}. */
   public void addNode(String target) {
-    StoreStatus status = admin.waitUntil(StoreStatus::isHealthy, AVAILABILITY_TIMEOUT);
-    executeMoves(
-        planAddition(status.shards().stream().map(ShardView::getVoterAddresses).toList(), target));
-  }
-
-  /** {@code placement} has the addresses of each shard's voters, the preferred leader first. */
-  static List<MoveReplica> planAddition(List<List<String>> placement, String target) {
-    List<List<String>> voters = placement.stream().<List<String>>map(ArrayList::new).toList();
-    List<MoveReplica> moves = new ArrayList<>();
-    while (true) {
-      Multiset<String> replicaCounts = HashMultiset.create(Iterables.concat(voters));
-      Multiset<String> leaderCounts =
-          HashMultiset.create(voters.stream().map(List::getFirst).toList());
-      // Moving a preferred leader helps if its node leads at least two shards more than the target.
-      ToIntFunction<MoveReplica> leaderGain =
-          move ->
-              voters.get(move.getShard()).getFirst().equals(move.getSourceAddress())
-                  ? 2 * (leaderCounts.count(move.getSourceAddress()) - leaderCounts.count(target))
-                      - 3
-                  : 0;
-      Optional<MoveReplica> best =
-          IntStream.range(0, voters.size())
-              .filter(shard -> !voters.get(shard).contains(target))
-              .boxed()
-              .flatMap(
-                  shard ->
-                      voters.get(shard).stream().map(source -> createMove(shard, source, target)))
-              .filter(
-                  move ->
-                      replicaCounts.count(move.getSourceAddress())
-                          > replicaCounts.count(target) + 1)
-              .max(
-                  Comparator.<MoveReplica>comparingInt(
-                          move -> replicaCounts.count(move.getSourceAddress()))
-                      .thenComparingInt(leaderGain));
-      if (best.isEmpty()) {
-        return moves;
-      }
-      moves.add(best.get());
-      Collections.replaceAll(
-          voters.get(best.get().getShard()), best.get().getSourceAddress(), target);
+    StoreStatus status =
+        includeTargets(
+            admin.waitUntil(StoreStatus::isHealthy, AVAILABILITY_TIMEOUT), List.of(target));
+    if (!status.getZones().isEmpty() && !status.getZones().containsKey(target)) {
+      throw new StoreException(Placement.describeMissingZone(target));
     }
+    setRetired(target, false);
+    executeMoves(Placement.fromStatus(status).planBalancing(List.of(target)));
   }
 
   /** Spreads the replicas of {@code source}, which may be dead, over the store's other nodes. */
   public void removeNode(String source) {
     StoreStatus status = waitForPlacement(source);
-    executeMoves(
-        planRemoval(
-            status.shards().stream().map(ShardView::getVoterAddresses).toList(),
-            source,
-            status.nodes().keySet()));
-    List<ShardView> shards =
-        admin.waitUntil(StoreStatus::isAvailable, AVAILABILITY_TIMEOUT).shards();
-    awaitMoves(
-        planLeaderChanges(
-            shards.stream().map(ShardView::getVoterAddresses).toList(), status.nodes().keySet()));
-    requireNoReplica(source);
+    retireNode(
+        source, Placement.fromStatus(status).planRemoval(source, status.listTargetAddresses()));
+    balanceLeaders();
   }
 
-  /** Chooses among the {@code liveAddresses} that already have a replica in {@code placement}. */
-  static List<MoveReplica> planRemoval(
-      List<List<String>> placement, String source, Set<String> liveAddresses) {
-    Multiset<String> replicaCounts = TreeMultiset.create(Iterables.concat(placement));
-
-    List<MoveReplica> moves = new ArrayList<>();
-    for (int shard = 0; shard < placement.size(); shard++) {
-      List<String> voters = placement.get(shard);
-      if (!voters.contains(source)) {
-        continue;
+  /**
+   * Separates the replicas that share a zone, and evens out the replicas and preferred leaders of
+   * all running nodes that have not been removed or replaced.
+   */
+  public void rebalanceNodes() {
+    StoreStatus status = admin.waitUntil(StoreStatus::isHealthy, AVAILABILITY_TIMEOUT);
+    includeTargets(status, status.listTargetAddresses());
+    Map<String, String> zones = status.getZones();
+    if (!zones.isEmpty()) {
+      for (String address : status.listTargetAddresses()) {
+        if (!zones.containsKey(address)) {
+          throw new StoreException(Placement.describeMissingZone(address));
+        }
       }
-      Optional<String> target =
-          replicaCounts.elementSet().stream()
-              .filter(address -> liveAddresses.contains(address) && !voters.contains(address))
-              .min(Comparator.comparingInt(replicaCounts::count));
-      if (target.isEmpty()) {
+      List<String> names =
+          status.listTargetAddresses().stream().map(zones::get).distinct().sorted().toList();
+      if (names.size() < Zones.MIN_COUNT) {
         throw new StoreException(
-            "cannot remove %s: shard %d needs %d replicas, and every other running node of the store has one already"
-                .formatted(source, shard, ShardLayout.REPLICA_COUNT));
+            "the store nodes are in the zones %s; expected at least %d zones"
+                .formatted(names, Zones.MIN_COUNT));
       }
-      moves.add(createMove(shard, source, target.get()));
-      replicaCounts.add(target.get());
     }
-    return moves;
+    executeMoves(Placement.fromStatus(status).planBalancing(status.listTargetAddresses()));
+    balanceLeaders();
   }
 
-  /** Evens out the preferred leaders by moves without a source, which copy no data. */
-  private static List<MoveReplica> planLeaderChanges(
-      List<List<String>> placement, Set<String> liveAddresses) {
-    Multiset<String> leaderCounts =
-        HashMultiset.create(placement.stream().map(List::getFirst).toList());
-    List<MoveReplica> moves = new ArrayList<>();
-    for (int shard = 0; shard < placement.size(); shard++) {
-      String leader = placement.get(shard).getFirst();
-      String target =
-          placement.get(shard).stream()
-              .filter(liveAddresses::contains)
-              .min(Comparator.comparingInt(leaderCounts::count))
-              .orElse(leader);
-      if (leaderCounts.count(leader) > leaderCounts.count(target) + 1) {
-        moves.add(createMove(shard, "", target));
-        leaderCounts.remove(leader);
-        leaderCounts.add(target);
-      }
-    }
-    return moves;
+  private void balanceLeaders() {
+    StoreStatus status = admin.waitUntil(StoreStatus::isAvailable, AVAILABILITY_TIMEOUT);
+    awaitMoves(Placement.fromStatus(status).planLeaderChanges(status.listTargetAddresses()));
   }
 
   private static boolean isComplete(MoveReplica move, List<String> voters) {
     return move.getSourceAddress().isEmpty()
         ? voters.getFirst().equals(move.getTargetAddress())
         : !voters.contains(move.getSourceAddress());
-  }
-
-  private static MoveReplica createMove(int shard, String source, String target) {
-    return MoveReplica.newBuilder()
-        .setShard(shard)
-        .setSourceAddress(source)
-        .setTargetAddress(target)
-        .build();
   }
 
   private void executeMoves(List<MoveReplica> moves) {
@@ -232,14 +178,15 @@ public final class ReplicaMover {
     List<MoveReplica> remaining = new ArrayList<>(moves);
     while (!remaining.isEmpty()) {
       StoreStatus status = admin.waitUntil(StoreStatus::isAvailable, AVAILABILITY_TIMEOUT);
-      listTargets(moves).forEach(target -> checkTarget(target, status));
-      for (MoveReplica move : remaining.stream().limit(MAX_CONCURRENT_MOVES).toList()) {
+      Placement placement = Placement.fromStatus(includeTargets(status, listTargets(moves)));
+      for (MoveReplica move : selectRunningMoves(remaining)) {
         ShardView shard = status.shards().get(move.getShard());
         if (shard.isConfigurationStable() && isComplete(move, shard.getVoterAddresses())) {
           remaining.remove(move);
           progressListener.accept(
               "shard %d is now on %s".formatted(move.getShard(), shard.getVoterAddresses()));
-        } else {
+        } else if (shard.isConfigurationStable()) {
+          requireAllowed(placement, move, "repeat this command, because the store has changed: ");
           admin.sendRequest(
               shard.findLeader().orElseThrow().getAddress(),
               StoreAdminRequest.newBuilder().setMoveReplica(move).build());
@@ -249,7 +196,21 @@ public final class ReplicaMover {
     }
   }
 
-  private void checkTarget(String target, StoreStatus status) {
+  /** The moves of one shard run in their order. */
+  private static List<MoveReplica> selectRunningMoves(List<MoveReplica> remaining) {
+    Map<Integer, MoveReplica> firstMoves = new LinkedHashMap<>();
+    remaining.forEach(move -> firstMoves.putIfAbsent(move.getShard(), move));
+    return firstMoves.values().stream().limit(MAX_CONCURRENT_MOVES).toList();
+  }
+
+  /** Checks {@code targets}, and adds them to {@code status}, which omits a new node. */
+  private StoreStatus includeTargets(StoreStatus status, List<String> targets) {
+    Map<String, StoreNodeStatus> nodes = new HashMap<>(status.nodes());
+    targets.forEach(target -> nodes.putIfAbsent(target, checkTarget(target, status)));
+    return new StoreStatus(nodes, status.unreachableAddresses(), status.shards());
+  }
+
+  private StoreNodeStatus checkTarget(String target, StoreStatus status) {
     StoreNodeStatus node =
         admin.sendRequiredRequest(target, StoreAdminRequest.getDefaultInstance());
     // Such a node has no disk, and ignores every move.
@@ -275,5 +236,6 @@ public final class ReplicaMover {
             "shard %d failed on %s: %s".formatted(replica.getShard(), target, replica.getDetail()));
       }
     }
+    return node;
   }
 }

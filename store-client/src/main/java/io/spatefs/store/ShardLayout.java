@@ -1,11 +1,15 @@
 package io.spatefs.store;
 
+import com.google.common.collect.Lists;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.ShardRoute;
+import io.spatefs.protocol.wire.StoreCluster;
 import io.spatefs.protocol.wire.StoreIdentity;
+import io.spatefs.protocol.wire.StoreMember;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Maps partitions to shards, and shards to the nodes of a new cluster. */
@@ -43,6 +47,38 @@ public record ShardLayout(int partitionCount, int shardCount) {
     int firstIndex = Partitioning.getRangeIndex(shard, shardCount, nodes.size());
     return IntStream.range(0, Math.min(REPLICA_COUNT, nodes.size()))
         .mapToObj(offset -> nodes.get((firstIndex + offset) % nodes.size()))
+        .toList();
+  }
+
+  /** Returns the replicas with which {@code cluster} has founded {@code shard}. */
+  public List<StoreMember> getInitialReplicas(int shard, StoreCluster cluster) {
+    return cluster.getInitialReplicaIndexesCount() == 0
+        ? selectInitialReplicas(shard, cluster.getInitialMembersList())
+        : Lists.partition(cluster.getInitialReplicaIndexesList(), REPLICA_COUNT).get(shard).stream()
+            .map(cluster::getInitialMembers)
+            .toList();
+  }
+
+  /**
+   * Returns {@code StoreCluster.initial_replica_indexes}. They differ from {@link
+   * #selectInitialReplicas}, which clients assume at first, only as far as {@code zones} require.
+   */
+  public List<Integer> placeInitialReplicas(List<String> addresses, Map<String, String> zones) {
+    if (zones.isEmpty()) {
+      return List.of();
+    }
+    var placement =
+        new Placement(
+            IntStream.range(0, shardCount)
+                .mapToObj(shard -> selectInitialReplicas(shard, addresses))
+                .toList(),
+            zones);
+    placement.planBalancing(addresses);
+    placement.planLeaderChanges(addresses);
+    return IntStream.range(0, shardCount)
+        .boxed()
+        .flatMap(shard -> placement.getVoters(shard).stream())
+        .map(addresses::indexOf)
         .toList();
   }
 }

@@ -147,6 +147,15 @@ public record ShardView(
         .toList();
   }
 
+  /** Returns the voters that have recovered and keep up. */
+  public List<StoreMember> listCurrentVoters() {
+    List<StoreMember> stalled = listStalledVoters();
+    return getNewestReplica().getVotersList().stream()
+        .filter(voter -> getReplica(voter).getRole() != ReplicaStatus.Role.RECOVERING)
+        .filter(voter -> !stalled.contains(voter))
+        .toList();
+  }
+
   /** Returns whether the shard accepts writes and every voter has recovered and keeps up. */
   public boolean isHealthy() {
     return isConfigurationStable()

@@ -5,6 +5,7 @@ import io.spatefs.protocol.wire.StoreIdentity;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.protocol.wire.StoreNodeStatus;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,30 @@ public record StoreStatus(
     return Optional.ofNullable(nodes.get(address)).map(node -> node.getIdentity().getMember());
   }
 
+  /** Returns the known zones by address. That of a silent node is the one that a peer recalls. */
+  public Map<String, String> getZones() {
+    Map<String, String> zones = new HashMap<>();
+    nodes.values().forEach(node -> zones.putAll(node.getZonesMap()));
+    nodes.forEach(
+        (address, node) -> zones.compute(address, (_, _) -> node.getZonesMap().get(address)));
+    return zones;
+  }
+
+  /** Returns whether the nodes keep their shards in PostgreSQL, and so have no replicas. */
+  public boolean usesPostgres() {
+    return nodes.values().stream()
+        .anyMatch(node -> node.getIdentity().getMember().getDiskId() == 0);
+  }
+
+  /** Returns the nodes that answer and may receive replicas without an operator naming them. */
+  public List<String> listTargetAddresses() {
+    return nodes.entrySet().stream()
+        .filter(node -> node.getValue().getIdentity().hasCluster())
+        .filter(node -> !node.getValue().getIdentity().getRetired())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Returns whether every shard has a leader. */
   public boolean isAvailable() {
     return !shards.isEmpty() && shards.stream().allMatch(shard -> shard.findLeader().isPresent());
@@ -99,6 +124,7 @@ public record StoreStatus(
     shards.stream()
         .filter(shard -> shard.findLeader().isEmpty())
         .forEach(shard -> problems.add(describeMissingLeader(shard)));
+    problems.addAll(new RebuildPlanner(this).describeRebuilds());
     for (ShardView shard : shards) {
       for (StoreMember voter : shard.listStalledVoters()) {
         problems.add(

@@ -121,6 +121,15 @@ public final class StoreCommand {
   }
 
   @Command(
+      name = "rebalance",
+      description = "Separate the replicas that share a zone, and even out the nodes, online.")
+  void rebalanceNodes(@Mixin ConfigOptions config) {
+    try (StoreAdmin admin = new StoreAdmin(config.loadSettings())) {
+      new ReplicaMover(admin, System.out::println).rebalanceNodes();
+    }
+  }
+
+  @Command(
       name = "vouch",
       description = {
         "Let a restarted node serve without hearing from a lost replica.",

@@ -5,6 +5,7 @@ import com.google.common.io.Closer;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.config.Zones;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.store.disk.DataDirectory;
@@ -28,6 +29,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -37,6 +39,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.util.Environment;
@@ -81,6 +84,9 @@ public final class StoreNode implements AutoCloseable {
     }
     List<String> addresses = settings.getAddresses(Setting.STORE_ADDRESSES);
     checkAddresses(address, addresses);
+    Map<String, String> zones =
+        Zones.fromSettings(settings)
+            .requireZones(Stream.concat(Stream.of(address), addresses.stream()).toList());
     StoreTuning tuning = StoreTuning.fromSettings(settings);
     ShardLayout layout = ShardLayout.fromSettings(settings);
     // Log entries are paced already, and a commit passes through these loops several times.
@@ -135,7 +141,11 @@ public final class StoreNode implements AutoCloseable {
     resources.register(replicas::close);
     var supervisor =
         new NodeSupervisor(
-            context, replicas, new StatusPoller(peerRuntime, peerRuntime, POLL_TIMEOUT), addresses);
+            context,
+            replicas,
+            new StatusPoller(peerRuntime, peerRuntime, POLL_TIMEOUT),
+            addresses,
+            zones);
     resources.register(supervisor::close);
     var dispatcher =
         new RaftDispatcher(

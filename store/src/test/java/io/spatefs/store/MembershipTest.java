@@ -14,7 +14,6 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
@@ -63,7 +62,8 @@ class MembershipTest {
     cluster.stopNodes(2);
     load.setPaddingBytes(50_000);
     TestCluster.pollUntil(
-        "the log is truncated", () -> !hasFirstLogSegment(0) && !hasFirstLogSegment(1));
+        "the log is truncated",
+        () -> !cluster.hasFirstLogSegment(0) && !cluster.hasFirstLogSegment(1));
     load.setPaddingBytes(0);
     cluster.startInProcess(2);
     load.verifyReplicas();
@@ -143,11 +143,6 @@ class MembershipTest {
       }
       loader.commitHeader(ByteString.EMPTY);
     }
-  }
-
-  private boolean hasFirstLogSegment(int node) {
-    return Arrays.stream(cluster.getDataDirectory(node).resolve("shard-0/log").toFile().list())
-        .anyMatch(name -> name.matches("0+1-\\w+\\.log"));
   }
 
   @Test

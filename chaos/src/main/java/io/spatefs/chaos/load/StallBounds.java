@@ -10,6 +10,8 @@ import java.util.TreeMap;
 public final class StallBounds {
   private static final Duration DEFAULT_LEASE = Duration.ofMillis(250);
 
+  private static final Duration MAX_P99_RECOVERY = Duration.ofSeconds(10);
+
   private StallBounds() {}
 
   /**
@@ -39,6 +41,12 @@ public final class StallBounds {
                     + " ms");
           }
         });
+    long maxRecoveryMillis = MAX_P99_RECOVERY.toMillis() + extraMillis;
+    if (stalls.getP99RecoveryMillis() > maxRecoveryMillis) {
+      violations.add(
+          "p99 was not normal for %d ms; the limit is %d ms"
+              .formatted(stalls.getP99RecoveryMillis(), maxRecoveryMillis));
+    }
     return violations;
   }
 
@@ -48,6 +56,8 @@ public final class StallBounds {
       case "fault", "sharers", "coordinator", "invoker" -> 350;
       case "instance" -> 600;
       case "store", "client", "mount" -> 1_000;
+      // A takeover may have to wait for the election of a store leader.
+      case "zone" -> 1_600;
       default -> 0;
     };
   }

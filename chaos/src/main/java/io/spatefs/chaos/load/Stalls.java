@@ -16,6 +16,7 @@ public final class Stalls {
   private final NavigableMap<Long, Fault> faultsByStartNanos = new ConcurrentSkipListMap<>();
 
   private final LongAccumulator initialStallNanos = new LongAccumulator(Math::max, 0);
+  private volatile long p99RecoveryMillis;
 
   /** One injected fault. */
   public static final class Fault {
@@ -48,6 +49,15 @@ public final class Stalls {
     Fault fault = new Fault(kind);
     faultsByStartNanos.put(System.nanoTime(), fault);
     return fault;
+  }
+
+  /** Records how long the p99 took to return to normal after the loss of a zone. */
+  public void setP99RecoveryMillis(long millis) {
+    p99RecoveryMillis = millis;
+  }
+
+  long getP99RecoveryMillis() {
+    return p99RecoveryMillis;
   }
 
   public void recordOperation(long startNanos, long endNanos) {

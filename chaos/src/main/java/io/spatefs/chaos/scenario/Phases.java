@@ -36,6 +36,10 @@ public final class Phases {
   void beginPhase(String name) {
     int startSecond = (int) results.getElapsedSeconds() + 1;
     Tasks.sleepUntil(results.getRecorder().getStartNanos() + TimeUnit.SECONDS.toNanos(startSecond));
+    addPhase(name, startSecond);
+  }
+
+  void addPhase(String name, int startSecond) {
     namesByStartSecond.put(startSecond, name);
     results.logEvent("phase " + name);
   }

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -61,6 +62,12 @@ final class InitCommand implements Callable<Integer> {
   List<String> invokerHosts = new ArrayList<>();
 
   @Option(
+      names = "--zone",
+      paramLabel = "NAME=HOST[,HOST...]",
+      description = "Machines that can fail together, such as a rack. Repeat it for each zone.")
+  List<String> zones = new ArrayList<>();
+
+  @Option(
       names = "--base-port",
       paramLabel = "PORT",
       description = "First of 1,000 ports on each machine. Default: ${DEFAULT-VALUE}.")
@@ -85,7 +92,11 @@ final class InitCommand implements Callable<Integer> {
     }
     Map<Setting, String> values = ClusterLayout.assignPorts(hostsByRole, basePort);
     values.putAll(ConfigOptions.parseOverrides(overrides));
+    if (!zones.isEmpty() && values.put(Setting.ZONES, formatZones()) != null) {
+      throw new IllegalArgumentException("both --zone and --set zones are given; expected one");
+    }
     Settings settings = Settings.DEFAULTS.withAll(values).validate();
+    ClusterLayout.validateNewZones(settings);
     NamenodeOptions.from(settings);
     new ClusterFiles(directory).createFiles(values);
 
@@ -112,6 +123,19 @@ final class InitCommand implements Callable<Integer> {
             + " can be, add client.cache.mode=leased to client.properties. Mounts are then many"
             + " times faster. Freezing a process or a container is safe.");
     return ExitCode.OK;
+  }
+
+  private String formatZones() {
+    List<String> entries = new ArrayList<>();
+    for (String zone : zones) {
+      String[] parts = zone.strip().split("\\s*=\\s*", -1);
+      if (parts.length != 2 || parts[0].contains(",")) {
+        throw new IllegalArgumentException(
+            "--zone is '" + zone + "'; expected NAME=HOST[,HOST...]");
+      }
+      Stream.of(parts[1].split(SEPARATOR, -1)).forEach(host -> entries.add(host + "=" + parts[0]));
+    }
+    return String.join(",", entries);
   }
 
   private static void validateHost(String host) {

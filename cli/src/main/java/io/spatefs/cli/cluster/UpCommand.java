@@ -46,6 +46,13 @@ final class UpCommand implements Callable<Integer> {
   @Nullable Integer basePort;
 
   @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description =
+          "Divides a new cluster into 3 to 9 zones, each with a store node and an invoker.")
+  @Nullable Integer zoneCount;
+
+  @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",
       description = "Saves a setting in the cluster's configuration.")
@@ -61,6 +68,9 @@ final class UpCommand implements Callable<Integer> {
     ClusterOptions options =
         new ClusterOptions().setBasePort(basePort).setDetached(true).setStoreOnly(storeOnly);
     ConfigOptions.parseOverrides(overrides).forEach(options::set);
+    if (zoneCount != null) {
+      options.setZoneCount(zoneCount);
+    }
     if (instanceCount != null) {
       if (instanceCount < 1) {
         throw new IllegalArgumentException(

@@ -14,16 +14,19 @@ import java.util.Comparator;
  * @param runningCount the instances that serve or will serve, which omits waiting spares
  * @param freeCoreCount the cores that no busy instance and no training needs
  */
-record HostUsage(Host host, boolean avoided, int runningCount, int freeCoreCount) {
+record HostUsage(Host host, ZoneUsage zone, boolean avoided, int runningCount, int freeCoreCount) {
   /** Orders hosts for an instance that will serve, the best first. */
   static final Comparator<HostUsage> SERVICE_ORDER =
       Comparator.comparing(HostUsage::avoided)
-          .thenComparingDouble(
-              usage -> (usage.runningCount + 1.0) / usage.host.estimateReliableCores());
+          .thenComparingInt(usage -> usage.rankZone(usage.runningCount, usage.zone.servingCount()))
+          .thenComparingDouble(usage -> usage.computeLoad(usage.runningCount + 1))
+          .thenComparingInt(usage -> usage.zone.servingCount());
 
   /** Orders hosts for a new spare, the best first. */
   static final Comparator<HostUsage> SPARE_ORDER =
       Comparator.comparing(HostUsage::avoided)
+          .thenComparingInt(
+              usage -> usage.rankZone(usage.host.instanceIds().size(), usage.zone.spareCount()))
           .thenComparingDouble(
               usage -> (usage.host.instanceIds().size() + 1.0) / usage.host.coreCount())
           .thenComparing(SERVICE_ORDER);
@@ -36,16 +39,12 @@ record HostUsage(Host host, boolean avoided, int runningCount, int freeCoreCount
   /**
    * In a {@code busy} fleet every instance needs its cores, because a spare may resume at any time.
    */
-  static HostUsage measure(Host host, Fleet fleet, boolean avoided, boolean busy) {
+  static HostUsage measure(Host host, ZoneUsage zone, Fleet fleet, boolean avoided, boolean busy) {
     int runningCount = 0;
     int freeCoreCount = host.coreCount();
     for (long instanceId : host.instanceIds()) {
       Instance instance = fleet.findInstance(instanceId);
-      boolean waiting =
-          instance == null
-              ? fleet.getStartingSpareIds().contains(instanceId)
-              : instance.isSpare() && instance.getState() != InstanceState.RESUMING;
-      runningCount += waiting ? 0 : 1;
+      runningCount += isWaitingSpare(instanceId, fleet) ? 0 : 1;
       if (busy) {
         freeCoreCount -= CORES_PER_BUSY_INSTANCE;
       } else if (instance == null
@@ -53,7 +52,28 @@ record HostUsage(Host host, boolean avoided, int runningCount, int freeCoreCount
         freeCoreCount -= CORES_PER_TRAINING;
       }
     }
-    return new HostUsage(host, avoided, runningCount, freeCoreCount);
+    return new HostUsage(host, zone, avoided, runningCount, freeCoreCount);
+  }
+
+  static boolean isWaitingSpare(long instanceId, Fleet fleet) {
+    Instance instance = fleet.findInstance(instanceId);
+    return instance == null
+        ? fleet.getStartingSpareIds().contains(instanceId)
+        : instance.isSpare() && instance.getState() != InstanceState.RESUMING;
+  }
+
+  /** The emptiest zone comes first, unless it is so small that its instances would share cores. */
+  private int rankZone(int hostCount, int zoneCount) {
+    return host.zone().isEmpty() || hasCoresBeside(hostCount) ? zoneCount : Integer.MAX_VALUE;
+  }
+
+  /** Returns whether one more instance than {@code instanceCount} has cores of its own. */
+  boolean hasCoresBeside(int instanceCount) {
+    return instanceCount < Math.max(1, host.coreCount() / CORES_PER_BUSY_INSTANCE);
+  }
+
+  double computeLoad(int instanceCount) {
+    return instanceCount / host.estimateReliableCores();
   }
 
   boolean allowsTraining() {

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -102,13 +103,20 @@ final class SparePool {
     int defaultSize =
         (int) Math.min(usableCount, platform.getCoreCount() / HostUsage.CORES_PER_BUSY_INSTANCE);
     enabled = configuredSize.orElse((int) usableCount) > 0;
-    size = platform.listHosts().isEmpty() ? 0 : configuredSize.orElse(defaultSize);
+    List<Host> hosts = platform.listHosts();
+    size = hosts.isEmpty() ? 0 : configuredSize.orElse(defaultSize);
+    // The spares of the other zones then suffice to replace the instances of any one.
+    int otherZoneCount = (int) hosts.stream().map(Host::zone).distinct().count() - 1;
+    int instancesPerSpare =
+        otherZoneCount > 1
+            ? Math.min(otherZoneCount, INSTANCES_PER_RESERVE_SPARE)
+            : INSTANCES_PER_RESERVE_SPARE;
     desiredCount =
         Math.min(
             size,
             Math.max(
                 size + limits.getMinInstances() - instanceCount,
-                Math.ceilDiv(instanceCount, INSTANCES_PER_RESERVE_SPARE)));
+                Math.ceilDiv(instanceCount, instancesPerSpare)));
   }
 
   /** Activates the resumed spares that have renewed, and returns whether there was one. */
@@ -259,13 +267,33 @@ final class SparePool {
             Comparator.comparing((HostUsage usage) -> isFailing(usage.host()))
                 .thenComparing(HostUsage.SERVICE_ORDER)
                 .thenComparing(HostUsage.SPARE_ORDER))
-        .filter(
-            usage ->
-                processes.startInstance(
-                    id ->
-                        processes.requestStart(
-                            id, usage.host(), size > 0 && !isBusy() && usage.allowsTraining())))
+        .filter(this::startInstanceOn)
         .isPresent();
+  }
+
+  private boolean startInstanceOn(HostUsage usage) {
+    return processes.startInstance(
+        id ->
+            processes.requestStart(
+                id, usage.host(), size > 0 && !isBusy() && usage.allowsTraining()));
+  }
+
+  ZoneSpread measureSpread() {
+    return new ZoneSpread(measureHosts());
+  }
+
+  /** Adds an instance in an emptier zone, if there is one. The fullest zone then loses one. */
+  void relocateInstance(ZoneSpread spread, boolean canStart) {
+    spread
+        .findRelocationTarget()
+        .ifPresent(
+            target -> {
+              Predicate<Instance> inZone =
+                  spare -> spread.findZone(spare).equals(target.host().zone());
+              if (!activateSpare(inZone.and(expired.negate()), canStart) && canStart) {
+                startInstanceOn(target);
+              }
+            });
   }
 
   private boolean startSpare() {
@@ -322,14 +350,22 @@ final class SparePool {
   }
 
   private List<HostUsage> measureHosts() {
-    List<Host> hosts = platform.listHosts();
+    List<Host> listed = platform.listHosts();
+    Map<String, ZoneUsage> zones = ZoneUsage.measureZones(listed, fleet, expired);
+    Function<Host, ZoneUsage> zoneOfHost = host -> zones.getOrDefault(host.zone(), ZoneUsage.NONE);
+    boolean allLost = zones.values().stream().allMatch(ZoneUsage::lost);
+    List<Host> hosts =
+        listed.stream().filter(host -> allLost || !zoneOfHost.apply(host).lost()).toList();
     Set<String> avoidedNames = avoidedHosts.get();
     Predicate<Host> avoided =
         host -> isFailing(host) || avoidedNames.contains(RoutingView.getHost(host.address()));
     boolean busy = isBusy();
     boolean allAvoided = hosts.stream().allMatch(avoided);
     return hosts.stream()
-        .map(host -> HostUsage.measure(host, fleet, !allAvoided && avoided.test(host), busy))
+        .map(
+            host ->
+                HostUsage.measure(
+                    host, zoneOfHost.apply(host), fleet, !allAvoided && avoided.test(host), busy))
         .toList();
   }
 

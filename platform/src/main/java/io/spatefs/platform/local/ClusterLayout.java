@@ -1,6 +1,10 @@
 package io.spatefs.platform.local;
 
+import io.spatefs.protocol.RoutingView;
+import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.config.Zones;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -10,8 +14,11 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,19 +79,63 @@ public final class ClusterLayout {
     return values;
   }
 
-  /** Returns the settings of a cluster that has this whole machine and listens on loopback. */
-  static Map<Setting, String> createLocalValues(@Nullable Integer basePort) throws IOException {
-    List<String> threeHosts = Collections.nCopies(3, LOOPBACK);
+  /** Requires a zone for every server of a cluster with zones, and a server for every entry. */
+  static void validateZones(Settings settings) {
+    Zones zones = Zones.fromSettings(settings);
+    Set<String> unusedLocations = new TreeSet<>(zones.zonesByLocation().keySet());
+    for (Role role : Role.SERVERS) {
+      for (String address : settings.getAddresses(role.getAddressSetting())) {
+        zones.requireZone(address);
+        unusedLocations.remove(address);
+        unusedLocations.remove(RoutingView.getHost(address));
+      }
+    }
+    if (!unusedLocations.isEmpty()) {
+      throw new ConfigurationException("zones names " + unusedLocations + ", where no server runs");
+    }
+  }
+
+  /** Also requires that a new cluster with zones would survive the loss of any one. */
+  public static void validateNewZones(Settings settings) {
+    validateZones(settings);
+    for (Setting role : List.of(Setting.STORE_ADDRESSES, Setting.COORDINATOR_ADDRESSES)) {
+      Set<String> names =
+          new TreeSet<>(
+              Zones.fromSettings(settings).requireZones(settings.getAddresses(role)).values());
+      if (!names.isEmpty() && names.size() < Zones.MIN_COUNT) {
+        throw new ConfigurationException(
+            "%s are in the zones %s; expected at least %d zones"
+                .formatted(role.getKey(), names, Zones.MIN_COUNT));
+      }
+    }
+  }
+
+  /**
+   * Returns the settings of a cluster that has this whole machine and listens on loopback. Each of
+   * {@code zoneCount} zones, if any, has its own address, with a store node and an invoker.
+   */
+  static Map<Setting, String> createLocalValues(@Nullable Integer basePort, int zoneCount)
+      throws IOException {
+    List<String> zoneHosts =
+        IntStream.rangeClosed(1, zoneCount).mapToObj(number -> "127.0.0." + number).toList();
+    List<String> hosts = zoneCount == 0 ? Collections.nCopies(3, LOOPBACK) : zoneHosts;
     Map<Setting, String> values =
         assignPorts(
             Map.of(
                 Role.STORE,
-                threeHosts,
+                hosts,
                 Role.COORDINATOR,
-                threeHosts,
+                hosts.subList(0, 3),
                 Role.INVOKER,
-                List.of(LOOPBACK)),
+                zoneCount == 0 ? List.of(LOOPBACK) : zoneHosts),
             basePort == null ? reserveFreeBasePort() : basePort);
+    if (zoneCount > 0) {
+      values.put(
+          Setting.ZONES,
+          IntStream.range(0, zoneCount)
+              .mapToObj(index -> zoneHosts.get(index) + "=" + (char) ('a' + index))
+              .collect(Collectors.joining(",")));
+    }
     if (basePort == null) {
       int firstPort =
           ThreadLocalRandom.current()
@@ -93,7 +144,7 @@ public final class ClusterLayout {
     }
     // The store and the clients need the other half of the cores.
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int minInstances = Math.clamp(coreCount / 3, 2, 10);
+    int minInstances = Math.clamp(coreCount / 3, Math.max(2, zoneCount), 10);
     // All replicas share one disk, and a log entry costs three fsyncs whatever its size.
     values.put(Setting.STORE_BATCH_INTERVAL, "4ms");
     // Without the AOT cache, trainings would take the cores of the store and the clients for 40 s.
@@ -102,7 +153,9 @@ public final class ClusterLayout {
     values.put(Setting.CONTENT_DIRECTORY, "content");
     values.put(Setting.DEPLOYMENT_COUNT, Integer.toString(minInstances));
     values.put(Setting.MIN_INSTANCES, Integer.toString(minInstances));
-    values.put(Setting.MAX_INSTANCES, Integer.toString(Math.max(4, coreCount / 2)));
+    values.put(
+        Setting.MAX_INSTANCES,
+        Integer.toString(Math.max(2 * Math.max(2, zoneCount), coreCount / 2)));
     return values;
   }
 

@@ -1,6 +1,7 @@
 package io.spatefs.platform.local;
 
 import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Zones;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
@@ -11,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  * How {@link LocalCluster#start} differs from the defaults. Settings are saved with the cluster.
  */
 public final class ClusterOptions {
+  private static final int MAX_ZONE_COUNT = 9;
+
   private final Map<Setting, String> overrides = new EnumMap<>(Setting.class);
   private @Nullable Integer basePort;
+  private int zoneCount;
   private boolean detached;
   private boolean storeOnly;
 
@@ -44,6 +48,16 @@ public final class ClusterOptions {
     return this;
   }
 
+  /** Divides a new cluster into zones, each with a store node and an invoker. */
+  public ClusterOptions setZoneCount(int zoneCount) {
+    if (zoneCount < Zones.MIN_COUNT || zoneCount > MAX_ZONE_COUNT) {
+      throw new IllegalArgumentException(
+          "--zones is %d; expected %d to %d".formatted(zoneCount, Zones.MIN_COUNT, MAX_ZONE_COUNT));
+    }
+    this.zoneCount = zoneCount;
+    return this;
+  }
+
   /** Starts the processes in sessions of their own, so that they outlive the terminal. */
   public ClusterOptions setDetached(boolean detached) {
     this.detached = detached;
@@ -62,6 +76,11 @@ public final class ClusterOptions {
 
   @Nullable Integer getBasePort() {
     return basePort;
+  }
+
+  /** Returns 0 if no count was set. */
+  int getZoneCount() {
+    return zoneCount;
   }
 
   boolean isStoreOnly() {

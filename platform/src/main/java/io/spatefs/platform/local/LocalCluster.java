@@ -10,6 +10,7 @@ import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.config.Zones;
 import io.spatefs.protocol.control.ControlClient;
 import io.spatefs.protocol.wire.FleetStatus;
 import io.spatefs.store.RestoreMarker;
@@ -149,6 +150,11 @@ public final class LocalCluster implements AutoCloseable {
     return findStartedByInvokers("namenode-");
   }
 
+  /** Returns the running namenodes that {@code invoker} has started. */
+  public static List<ProcessHandle> findNamenodes(RoleProcess invoker) throws IOException {
+    return findRecorded(invoker.getDataDirectory(), "namenode-");
+  }
+
   /** Returns the running roles and namenodes. */
   public List<ProcessHandle> findAllProcesses() throws IOException {
     List<ProcessHandle> processes = findNamenodes();
@@ -186,9 +192,11 @@ public final class LocalCluster implements AutoCloseable {
               + " has store directories but no cluster.properties; restore that file or choose another directory");
     }
     Map<Setting, String> overrides = options.getOverrides();
-    Map<Setting, String> values = ClusterLayout.createLocalValues(options.getBasePort());
+    Map<Setting, String> values =
+        ClusterLayout.createLocalValues(options.getBasePort(), options.getZoneCount());
     values.putAll(overrides);
     Settings settings = Settings.DEFAULTS.withAll(values).validate();
+    ClusterLayout.validateNewZones(settings);
     // A bound that the caller chose takes precedence over the one chosen for the machine.
     int minInstances = getInstanceBound(settings, Setting.MIN_INSTANCES);
     int maxInstances = getInstanceBound(settings, Setting.MAX_INSTANCES);
@@ -211,8 +219,17 @@ public final class LocalCluster implements AutoCloseable {
               + firstAddress
               + "; omit the option");
     }
+    int zoneCount = Set.copyOf(Zones.fromSettings(current).zonesByLocation().values()).size();
+    if (options.getZoneCount() != 0 && options.getZoneCount() != zoneCount) {
+      throw new IOException(
+          "--zones is %d, but the cluster in %s has %d; omit the option, or pass --set zones=..."
+              .formatted(options.getZoneCount(), files.directory(), zoneCount));
+    }
     Map<Setting, String> changes = new TreeMap<>(options.getOverrides());
     current.withAll(changes).validate();
+    if (changes.containsKey(Setting.ZONES)) {
+      ClusterLayout.validateZones(current.withAll(changes));
+    }
     changes
         .entrySet()
         .removeIf(

@@ -14,7 +14,7 @@ class ClusterLayoutTest {
   void clustersThatHaveNotStartedGetDistinctPorts() throws IOException {
     List<String> addresses = new ArrayList<>();
     for (int index = 0; index < 60; index++) {
-      addresses.add(ClusterLayout.createLocalValues(null).get(Setting.STORE_ADDRESSES));
+      addresses.add(ClusterLayout.createLocalValues(null, 0).get(Setting.STORE_ADDRESSES));
     }
     assertThat(addresses).doesNotHaveDuplicates();
   }

@@ -107,6 +107,8 @@ public final class Settings {
         throw createError(setting.getKey(), getString(setting), "a non-negative integer");
       } else if (setting.getKey().endsWith(".addresses")) {
         getAddresses(setting);
+      } else if (setting == Setting.ZONES) {
+        Zones.fromSettings(this);
       }
     }
     return this;

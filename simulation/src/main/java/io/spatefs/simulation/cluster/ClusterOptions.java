@@ -94,6 +94,11 @@ public record ClusterOptions(
         maxDrift);
   }
 
+  /** Puts each coordinator into a zone of its own, with a machine for namenodes. */
+  public ClusterOptions withZones() {
+    return withSetting(Setting.ZONES, "coordinator0=a,coordinator1=b,coordinator2=c");
+  }
+
   public NamenodeOptions getNamenodeOptions() {
     NamenodeOptions configured = NamenodeOptions.from(settings);
     int splitRate = settings.getInt(Setting.SPLIT_RATE, 0, Integer.MAX_VALUE);

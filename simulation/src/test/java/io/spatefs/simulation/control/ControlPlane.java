@@ -11,6 +11,7 @@ import io.spatefs.platform.Host;
 import io.spatefs.protocol.RoutingTables;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.config.Zones;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.runtime.RpcClient;
@@ -213,8 +214,15 @@ final class ControlPlane implements FunctionPlatform {
   public List<Host> listHosts() {
     return hasFailingHost
         ? List.of(
-            new Host("healthy:1", 8, 0, holders.stream().map(holder -> holder.id).toList(), true),
-            new Host(FAILING_ADDRESS, 16, 0, List.of(), true))
+            new Host(
+                "healthy:1",
+                Zones.NONE,
+                8,
+                100,
+                0,
+                holders.stream().map(holder -> holder.id).toList(),
+                true),
+            new Host(FAILING_ADDRESS, Zones.NONE, 16, 100, 0, List.of(), true))
         : List.of();
   }
 

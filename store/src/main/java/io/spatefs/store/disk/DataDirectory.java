@@ -230,13 +230,17 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
+  public synchronized void setRetired(boolean retired) throws IOException {
+    if (identity.getRetired() != retired) {
+      saveIdentity(identity.toBuilder().setRetired(retired).build());
+    }
+  }
+
   /** Records {@code cluster}, and creates the replicas that it assigns to this disk. */
   public synchronized void joinCluster(StoreCluster cluster) throws IOException {
     ShardLayout layout = ShardLayout.fromIdentity(identity);
     for (int shard = 0; shard < layout.shardCount(); shard++) {
-      if (layout
-          .selectInitialReplicas(shard, cluster.getInitialMembersList())
-          .contains(identity.getMember())) {
+      if (layout.getInitialReplicas(shard, cluster).contains(identity.getMember())) {
         DurableFiles.createDirectory(getShardDirectory(shard));
         DurableFiles.replaceFile(getInitialMarker(shard), new byte[0]);
       }
@@ -250,8 +254,7 @@ public final class DataDirectory implements AutoCloseable {
    */
   public List<StoreMember> getInitialVoters(int shard) {
     return Files.exists(getInitialMarker(shard))
-        ? ShardLayout.fromIdentity(identity)
-            .selectInitialReplicas(shard, identity.getCluster().getInitialMembersList())
+        ? ShardLayout.fromIdentity(identity).getInitialReplicas(shard, identity.getCluster())
         : List.of();
   }
 

@@ -13,6 +13,7 @@ import io.spatefs.store.StatusPoller;
 import io.spatefs.store.StoreStatus;
 import io.spatefs.store.server.StoreBackend;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +26,20 @@ import org.jspecify.annotations.Nullable;
 final class PostgresBackend implements StoreBackend {
   private final ShardLayout layout;
   private final List<String> addresses;
+  private final Map<String, String> zones;
   private final String address;
   private final List<PostgresShard> shards;
   private volatile @Nullable StoreStatus peerStatus;
 
   PostgresBackend(
-      ShardLayout layout, List<String> addresses, String address, List<PostgresShard> shards) {
+      ShardLayout layout,
+      List<String> addresses,
+      Map<String, String> zones,
+      String address,
+      List<PostgresShard> shards) {
     this.layout = layout;
     this.addresses = addresses;
+    this.zones = zones;
     this.address = address;
     this.shards = shards;
   }
@@ -70,7 +77,7 @@ final class PostgresBackend implements StoreBackend {
   @Override
   public void handleAdminRequest(
       StoreAdminRequest request, Consumer<StoreNodeStatus.Builder> responder) {
-    StoreNodeStatus.Builder status = StoreNodeStatus.newBuilder();
+    StoreNodeStatus.Builder status = StoreNodeStatus.newBuilder().putAllZones(zones);
     status
         .getIdentityBuilder()
         .setPartitionCount(layout.partitionCount())

@@ -5,6 +5,7 @@ import com.google.common.io.Closer;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.config.Zones;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.StoreAdminRequest;
 import io.spatefs.store.ShardLayout;
@@ -76,6 +77,7 @@ public final class PostgresStoreNode {
       throw new ConfigurationException(
           "store address is " + address + "; expected one of store.addresses");
     }
+    Map<String, String> zones = Zones.fromSettings(settings).requireZones(addresses);
     ShardLayout layout = ShardLayout.fromSettings(settings);
     NettyRuntime runtime = NettyRuntime.createServer(settings);
     resources.register(runtime::close);
@@ -90,7 +92,7 @@ public final class PostgresStoreNode {
     List<PostgresShard> shards =
         schemas.stream().map(schema -> new PostgresShard(schema, runtime)).toList();
     shards.forEach(shard -> resources.register(shard::close));
-    var backend = new PostgresBackend(layout, addresses, address, shards);
+    var backend = new PostgresBackend(layout, addresses, zones, address, shards);
     runtime.listen(address, new StoreServer(runtime, backend));
     var poller = new StatusPoller(runtime, runtime, POLL_TIMEOUT);
     scheduleRepeating(() -> backend.pollPeers(poller));

@@ -1,5 +1,6 @@
 package io.spatefs.store.raft;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.spatefs.protocol.wire.RaftEntry;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.ReplicaStatus;
@@ -50,6 +51,8 @@ public final class RaftRuntime implements AutoCloseable {
   private final SegmentLogStorage logStorage;
   private final RaftNode node;
   private volatile CompletableFuture<RaftMessage> pendingSnapshotRead = new CompletableFuture<>();
+  private final RateLimiter rebuildLimiter;
+  private volatile String rateLimitedAddress = "";
   private volatile boolean closed;
   private volatile long closedLogIndex;
 
@@ -64,6 +67,7 @@ public final class RaftRuntime implements AutoCloseable {
     this.context = context;
     this.shard = shard;
     this.failureListener = failureListener;
+    rebuildLimiter = RateLimiter.create((double) context.tuning().rebuildBytesPerSecond());
     gate = new RecoveryGate(context.getMember());
     lostVoterTracker = new LostVoterTracker(context.getMember());
     stopMarker = new StopMarker(directory);
@@ -173,7 +177,11 @@ public final class RaftRuntime implements AutoCloseable {
     context
         .snapshotClient()
         .sendRequest(
-            addressRequest(RaftMessage.newBuilder().setReceiver(member).setSnapshotRead(read)),
+            addressRequest(
+                RaftMessage.newBuilder()
+                    .setReceiver(member)
+                    .setSnapshotRead(
+                        read.toBuilder().setReaderAddress(context.getMember().getAddress()))),
             SNAPSHOT_READ_TIMEOUT,
             response::complete);
     return response.join();
@@ -199,9 +207,19 @@ public final class RaftRuntime implements AutoCloseable {
     }
   }
 
+  /** No operator chooses the time of a rebuild, so it must not take the bandwidth of a burst. */
+  public void setRateLimitedReader(String address) {
+    rateLimitedAddress = address;
+  }
+
   private RaftMessage readOwnSnapshot(RaftMessage request) {
     try {
-      return snapshots.readSnapshot(request.getSnapshotRead());
+      RaftMessage response = snapshots.readSnapshot(request.getSnapshotRead());
+      if (request.getSnapshotRead().getReaderAddress().equals(rateLimitedAddress)
+          && !response.getSnapshotChunk().getData().isEmpty()) {
+        rebuildLimiter.acquire(response.getSnapshotChunk().getData().size());
+      }
+      return response;
     } catch (IOException e) {
       failureListener.accept(e);
       return RaftNode.createRefusal(request);

@@ -5,7 +5,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.ShardRoute;
 import io.spatefs.protocol.wire.StoreAdminRequest;
-import io.spatefs.protocol.wire.StoreAdminRequest.MoveReplica;
 import io.spatefs.protocol.wire.StoreCluster;
 import io.spatefs.protocol.wire.StoreIdentity;
 import io.spatefs.protocol.wire.StoreMember;
@@ -44,10 +43,15 @@ public final class NodeSupervisor implements AutoCloseable {
   private final StatusPoller poller;
   private final List<String> configuredAddresses;
 
-  /** Nodes to include in the next poll: they have polled this one, or are the target of a move. */
+  /** Nodes to include in the next poll, because they have polled this one. */
   private final Set<String> announcedAddresses = ConcurrentHashMap.newKeySet();
 
-  private final Map<Integer, MoveReplica> requestedMoves = new ConcurrentHashMap<>();
+  private final MoveDriver moves;
+  private final LostNodeDetector lostNodes;
+
+  /** By address: the configured zone of each node, or the one that it has reported since. */
+  private final Map<String, String> zones;
+
   private final Map<Integer, ShardRoute> polledRoutes = new ConcurrentHashMap<>();
   private final Map<Integer, String> loggedDetails = new HashMap<>();
   private volatile CompletableFuture<Map<Integer, ShardReplica>> opened =
@@ -61,11 +65,15 @@ public final class NodeSupervisor implements AutoCloseable {
       NodeContext context,
       ReplicaSet replicas,
       StatusPoller poller,
-      List<String> configuredAddresses) {
+      List<String> configuredAddresses,
+      Map<String, String> configuredZones) {
     this.context = context;
     this.replicas = replicas;
     this.poller = poller;
     this.configuredAddresses = configuredAddresses;
+    zones = new ConcurrentHashMap<>(configuredZones);
+    moves = new MoveDriver(context, replicas);
+    lostNodes = new LostNodeDetector(context.tuning().rebuildDelay());
   }
 
   /** Runs {@code listenerStarter} while the replicas open, because both take up to a second. */
@@ -97,11 +105,19 @@ public final class NodeSupervisor implements AutoCloseable {
     return polledRoutes.getOrDefault(shard, ShardRoute.getDefaultInstance());
   }
 
-  List<String> getPeerAddresses() {
+  private List<String> getPeerAddresses() {
     return polledRoutes.values().stream()
         .flatMap(route -> route.getReplicasList().stream())
         .distinct()
         .toList();
+  }
+
+  /** Returns what this node has observed of the others. */
+  StoreNodeStatus.Builder describePeers() {
+    return StoreNodeStatus.newBuilder()
+        .addAllPeerAddresses(getPeerAddresses())
+        .putAllZones(Map.copyOf(zones))
+        .addAllLostAddresses(lostNodes.getLostAddresses());
   }
 
   /** Blocks. Returns an empty status if the request's relay target does not answer. */
@@ -122,8 +138,13 @@ public final class NodeSupervisor implements AutoCloseable {
     } else if (request.hasSalvage()) {
       salvageRequested.set(true);
     } else if (request.hasMoveReplica()) {
-      announcedAddresses.add(request.getMoveReplica().getTargetAddress());
-      requestedMoves.put(request.getMoveReplica().getShard(), request.getMoveReplica());
+      moves.requestMove(request.getMoveReplica());
+    } else if (request.hasSetRetired()) {
+      try {
+        context.directory().setRetired(request.getSetRetired());
+      } catch (IOException e) {
+        LOG.warn("Cannot record whether this node is retired", e);
+      }
     }
   }
 
@@ -153,6 +174,7 @@ public final class NodeSupervisor implements AutoCloseable {
     addresses.add(address);
     addresses.addAll(configuredAddresses);
     addresses.addAll(getPeerAddresses());
+    addresses.addAll(moves.listTargetAddresses());
     StoreStatus status =
         poller.pollNodes(addresses, context.createPollRequest().setSenderAddress(address).build());
     return StoreStatus.fromNodes(
@@ -173,9 +195,14 @@ public final class NodeSupervisor implements AutoCloseable {
       joinCluster(status);
       return false;
     }
+    status
+        .nodes()
+        .forEach(
+            (address, node) -> zones.compute(address, (_, _) -> node.getZonesMap().get(address)));
+    lostNodes.observePoll(status, System.nanoTime());
+    moves.advanceMoves(status);
     for (ShardView view : status.shards()) {
       updateRoute(view);
-      advanceMove(view, status);
       replicas.reconcileShard(view);
     }
     List<ReplicaStatus> statuses = replicas.getStatuses();
@@ -205,6 +232,10 @@ public final class NodeSupervisor implements AutoCloseable {
               StoreCluster.newBuilder()
                   .setId(new SecureRandom().nextLong())
                   .addAllInitialMembers(members)
+                  .addAllInitialReplicaIndexes(
+                      context
+                          .getLayout()
+                          .placeInitialReplicas(configuredAddresses, status.getZones()))
                   .build());
     }
     if (cluster.isPresent()) {
@@ -228,27 +259,6 @@ public final class NodeSupervisor implements AutoCloseable {
                 route.setLeader(leader.getAddress()).setTerm(view.getReplica(leader).getTerm()));
     if (route.getReplicasCount() > 0) {
       polledRoutes.put(view.shard(), route.build());
-    }
-  }
-
-  /** A voter whose node has come back with an empty disk is replaced before any requested move. */
-  private void advanceMove(ShardView view, StoreStatus status) {
-    MoveReplica move = requestedMoves.remove(view.shard());
-    ShardReplica replica = replicas.findReplica(view.shard());
-    if (replica == null) {
-      return;
-    }
-    for (StoreMember voter : view.getNewestReplica().getVotersList()) {
-      Optional<StoreMember> successor = view.findSuccessor(voter);
-      if (successor.isPresent()) {
-        replica.advanceMove(voter.getAddress(), successor.get(), view);
-        return;
-      }
-    }
-    if (move != null) {
-      status
-          .findMember(move.getTargetAddress())
-          .ifPresent(target -> replica.advanceMove(move.getSourceAddress(), target, view));
     }
   }
 
