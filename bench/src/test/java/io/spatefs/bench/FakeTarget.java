@@ -62,7 +62,7 @@ final class FakeTarget implements Target {
     return new ClientLoop(
         runtime,
         new FakeSession(runtime),
-        () -> {
+        _ -> {
           maxSessionCount.accumulateAndGet(openSessionCount.incrementAndGet(), Math::max);
           return new FakeSession(runtime);
         });

@@ -10,6 +10,7 @@ import io.spatefs.bench.load.LoadProfile;
 import io.spatefs.bench.load.LoadRun;
 import io.spatefs.bench.load.Shard;
 import io.spatefs.bench.report.Report;
+import io.spatefs.bench.target.ClientKind;
 import io.spatefs.bench.target.Result;
 import io.spatefs.bench.workload.BuiltInWorkload;
 import io.spatefs.bench.workload.Layout;
@@ -40,8 +41,8 @@ class LoadRunTest {
     return run;
   }
 
-  private static ClientPlan createClientPlan(boolean dedicatedSessions, Duration timeout) {
-    return new ClientPlan(2, dedicatedSessions, Shard.WHOLE, null, timeout);
+  private static ClientPlan createClientPlan(ClientKind kind, Duration timeout) {
+    return new ClientPlan(2, kind, Shard.WHOLE, null, timeout);
   }
 
   @Test
@@ -52,7 +53,8 @@ class LoadRunTest {
               createRun(
                   target,
                   LoadProfile.parse("1000:1s"),
-                  new ClientPlan(1, false, new Shard(index, 2), null, Duration.ofMillis(1)));
+                  new ClientPlan(
+                      1, ClientKind.SHARED, new Shard(index, 2), null, Duration.ofMillis(1)));
       LoadRun first = createShard.apply(0);
       assertThatIllegalStateException()
           .isThrownBy(first::awaitOtherShards)
@@ -65,7 +67,7 @@ class LoadRunTest {
   @Test
   void stallCountsInTheLatencyOfEveryOperationScheduledInIt() {
     try (FakeTarget target = new FakeTarget()) {
-      ClientPlan clientPlan = createClientPlan(false, Duration.ofMinutes(1));
+      ClientPlan clientPlan = createClientPlan(ClientKind.SHARED, Duration.ofMinutes(1));
       Report report =
           runLoad(
               target,
@@ -86,7 +88,7 @@ class LoadRunTest {
           createRun(
               target,
               LoadProfile.parse("1000:60m"),
-              createClientPlan(false, Duration.ofMinutes(1)));
+              createClientPlan(ClientKind.SHARED, Duration.ofMinutes(1)));
       CompletableFuture<Void> interruption = new CompletableFuture<>();
       Report report = run.runLoad(_ -> interruption.complete(null), interruption);
       assertThat(report.operationCount()).isPositive();
@@ -104,7 +106,7 @@ class LoadRunTest {
           runLoad(
               target,
               LoadProfile.parse("10000:100ms"),
-              createClientPlan(false, Duration.ofMillis(100)),
+              createClientPlan(ClientKind.SHARED, Duration.ofMillis(100)),
               () -> stopped.set(true));
       assertThat(report.unfinishedCount())
           .isEqualTo(report.operationCount())
@@ -121,11 +123,27 @@ class LoadRunTest {
           runLoad(
               target,
               LoadProfile.parse("0-5000:100ms, 5000:200ms, 500:100ms"),
-              createClientPlan(true, Duration.ofMinutes(1)),
+              createClientPlan(ClientKind.SEPARATE, Duration.ofMinutes(1)),
               () -> {});
       assertThat(report.hasPassed()).isTrue();
       assertThat(target.maxSessionCount).hasValue(100);
       assertThat(target.openSessionCount).hasValue(10);
+    }
+  }
+
+  @Test
+  void fortyWorkersShareTheSessionOfANode() {
+    try (FakeTarget target = new FakeTarget()) {
+      Report report =
+          runLoad(
+              target,
+              LoadProfile.parse("0-5000:100ms, 5000:200ms, 500:100ms"),
+              createClientPlan(ClientKind.NODES, Duration.ofMinutes(1)),
+              () -> {});
+      assertThat(report.hasPassed()).isTrue();
+      // Each of the two threads has 50 workers, of which 5 stay active.
+      assertThat(target.maxSessionCount).hasValue(4);
+      assertThat(target.openSessionCount).hasValue(2);
     }
   }
 
@@ -140,7 +158,7 @@ class LoadRunTest {
           runLoad(
               target,
               LoadProfile.createSaturating(Duration.ofMillis(100)),
-              createClientPlan(false, Duration.ofMinutes(1)),
+              createClientPlan(ClientKind.SHARED, Duration.ofMinutes(1)),
               () -> broken.set(true));
       assertThat(report.wrongAnswerCount())
           .isGreaterThanOrEqualTo(report.operationCount())

@@ -12,6 +12,7 @@ import io.spatefs.bench.replay.Replay;
 import io.spatefs.bench.replay.ReplayPlan;
 import io.spatefs.bench.report.Report;
 import io.spatefs.bench.report.ReportMerger;
+import io.spatefs.bench.target.ClientKind;
 import io.spatefs.bench.target.Result;
 import io.spatefs.bench.target.Target;
 import io.spatefs.protocol.wire.Status;
@@ -67,7 +68,8 @@ class ReplayTest {
   private static Report replayTrace(
       Target target, ReplayPlan plan, Shard shard, CompletableFuture<?> interruption)
       throws IOException {
-    return new Replay(plan, new ClientPlan(2, false, shard, null, Duration.ofMinutes(1)))
+    return new Replay(
+            plan, new ClientPlan(2, ClientKind.SHARED, shard, null, Duration.ofMinutes(1)))
         .run(target, _ -> {}, interruption);
   }
 

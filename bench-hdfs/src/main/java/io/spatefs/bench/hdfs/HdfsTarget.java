@@ -68,7 +68,7 @@ final class HdfsTarget implements Target {
     return new ClientLoop(
         loop,
         (operation, callback) -> shared.next().execute(operation, callback),
-        () -> openSession(loop));
+        kind -> openSession(loop));
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.spatefs.bench.load.Progress;
 import io.spatefs.bench.load.Shard;
 import io.spatefs.bench.report.Report;
 import io.spatefs.bench.report.ReportFiles;
+import io.spatefs.bench.target.ClientKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,11 +21,6 @@ public final class ClientOptions {
   /** Differs from the status of an error, after which there is no report. */
   private static final int WRONG_ANSWER_EXIT_STATUS = 3;
 
-  enum ClientKind {
-    SHARED,
-    SEPARATE
-  }
-
   @Option(names = "--report", paramLabel = "FILE", description = "Writes the report as JSON.")
   private @Nullable Path reportFile;
 
@@ -32,7 +28,7 @@ public final class ClientOptions {
       names = "--clients",
       paramLabel = "KIND",
       description =
-          "shared (default): workers share connections; separate: each has its own session and sockets.")
+          "shared (default): workers share connections; separate: each has its own session and sockets; nodes: 40 share a client and its cache, as on a compute node.")
   private ClientKind clientKind = ClientKind.SHARED;
 
   @Option(
@@ -73,7 +69,7 @@ public final class ClientOptions {
     }
     return new ClientPlan(
         threadCount,
-        clientKind == ClientKind.SEPARATE,
+        clientKind,
         Shard.parse(shard),
         startEpochSecond == null ? null : Instant.ofEpochSecond(startEpochSecond),
         timeout);

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,7 +44,6 @@ final class RunCommand implements Callable<Integer> {
           "--depth",
           "--path-walk",
           "--probe-rate",
-          "--shard",
           "--skip-setup",
           "--threads");
 
@@ -57,6 +57,13 @@ final class RunCommand implements Callable<Integer> {
       description =
           "For tasks: a directory of any file system. Repeat it for each mount that shows that directory.")
   private List<Path> mounts = new ArrayList<>();
+
+  @Option(
+      names = "--max-file-bytes",
+      paramLabel = "N",
+      description =
+          "For tasks: the size of the largest file. With 4096, the mounts need no shared content.directory. Default: 262144.")
+  private @Nullable Integer maxFileBytes;
 
   @Mixin private FaultOptions faultOptions = new FaultOptions();
 
@@ -90,6 +97,7 @@ final class RunCommand implements Callable<Integer> {
       return runTasks(clientPlan);
     }
     checkArgument(mounts.isEmpty(), "--mount is only for the workload tasks");
+    checkArgument(maxFileBytes == null, "--max-file-bytes is only for the workload tasks");
     BuiltInWorkload workload = workloadOptions.createWorkload(clientPlan);
     checkArgument(
         (coldFraction != 0) == (coldNamespace != null),
@@ -114,7 +122,12 @@ final class RunCommand implements Callable<Integer> {
           "the workload tasks excludes %s",
           option);
     }
-    TaskPlan plan = workloadOptions.createTaskPlan(mounts, targetOptions.getUser());
+    TaskPlan plan =
+        workloadOptions.createTaskPlan(
+            mounts,
+            Objects.requireNonNullElse(maxFileBytes, TaskPlan.MAX_FILE_BYTES),
+            targetOptions.getUser(),
+            clientPlan);
     boolean hasCluster =
         targetOptions.hasConfiguration()
             && Files.getFileStore(mounts.getFirst()).type().equals(SPATE_MOUNT_TYPE);

@@ -9,6 +9,7 @@ import io.spatefs.bench.load.LoadProfile;
 import io.spatefs.bench.load.LoadRun;
 import io.spatefs.bench.load.Progress;
 import io.spatefs.bench.report.Report;
+import io.spatefs.bench.target.ClientKind;
 import io.spatefs.bench.tasks.TaskPlan;
 import io.spatefs.bench.workload.BuiltInWorkload;
 import io.spatefs.bench.workload.Layout;
@@ -122,18 +123,12 @@ public final class WorkloadOptions {
   private long seed = 1;
 
   public BuiltInWorkload createWorkload(ClientPlan clientPlan) {
-    checkArgument(
-        clientPlan.shard().count() == 1 || clientPlan.startTime() != null,
-        "--shard needs --start-at");
     checkArgument(!skipSetup || root != null, "--skip-setup needs --root");
     WorkloadType type = WorkloadType.parse(workloadName);
     checkArgument(
         !skipSetup || type != WorkloadType.ARCHIVAL,
         "archival deletes its trees, so it excludes --skip-setup");
-    SpatePath rootPath =
-        root == null
-            ? Layout.createRoot(Objects.requireNonNullElse(clientPlan.startTime(), Instant.now()))
-            : SpatePath.parse(root);
+    SpatePath rootPath = selectRoot(clientPlan);
     BuiltInWorkload workload =
         new BuiltInWorkload(
             type,
@@ -150,13 +145,22 @@ public final class WorkloadOptions {
     return workload;
   }
 
+  private SpatePath selectRoot(ClientPlan clientPlan) {
+    checkArgument(
+        clientPlan.shard().count() == 1 || clientPlan.startTime() != null,
+        "--shard needs --start-at");
+    return root == null
+        ? Layout.createRoot(Objects.requireNonNullElse(clientPlan.startTime(), Instant.now()))
+        : SpatePath.parse(root);
+  }
+
   boolean isTasks() {
     return workloadName.equals(TaskPlan.WORKLOAD_NAME);
   }
 
-  TaskPlan createTaskPlan(List<Path> mounts, String user) {
+  TaskPlan createTaskPlan(List<Path> mounts, int maxFileBytes, String user, ClientPlan clientPlan) {
     LoadProfile load = createProfile();
-    SpatePath rootPath = root == null ? Layout.createRoot(Instant.now()) : SpatePath.parse(root);
+    SpatePath rootPath = selectRoot(clientPlan);
     return new TaskPlan(
         mounts,
         new Layout(
@@ -166,7 +170,9 @@ public final class WorkloadOptions {
             rootPath.getDepth() + 1,
             Objects.requireNonNullElse(zipfExponent, Layout.DEFAULT_ZIPF_EXPONENT)),
         load,
-        Objects.requireNonNullElse(workerCount, TaskPlan.computeWorkerCount(load)),
+        Objects.requireNonNullElse(
+            workerCount, TaskPlan.computeWorkerCount(load, clientPlan.shard())),
+        maxFileBytes,
         warmup,
         user,
         seed);
@@ -182,7 +188,7 @@ public final class WorkloadOptions {
             warmup,
             probeRate,
             seed);
-    if (clientPlan.dedicatedSessions()
+    if (clientPlan.clientKind() == ClientKind.SEPARATE
         && ManagementFactory.getOperatingSystemMXBean()
             instanceof UnixOperatingSystemMXBean system) {
       long maxWorkerCount =

@@ -2,21 +2,22 @@ package io.spatefs.bench.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.spatefs.bench.target.ClientKind;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How one generator connects and starts, for built-in workloads and traces alike.
  *
- * @param dedicatedSessions whether each worker has its own session and sockets
  * @param startTime the start of the measurement, common to all shards; null to start when ready
  * @param timeout how long an operation is retried, and how long the run waits for the last ones
  */
 public record ClientPlan(
     int threadCount,
-    boolean dedicatedSessions,
+    ClientKind clientKind,
     Shard shard,
     @Nullable Instant startTime,
     Duration timeout) {
@@ -26,7 +27,7 @@ public record ClientPlan(
   public static final ClientPlan DEFAULT =
       new ClientPlan(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6),
-          false,
+          ClientKind.SHARED,
           Shard.WHOLE,
           null,
           Duration.ofMinutes(1));
@@ -52,11 +53,16 @@ public record ClientPlan(
     return System.nanoTime() + remaining.toNanos();
   }
 
+  /** Returns the time until which a shard waits for the setup of the others. */
+  public Instant computeSetupDeadline(Duration warmup) {
+    return startTime == null ? Instant.now().plus(timeout) : startTime.minus(warmup);
+  }
+
   /** Returns what a report states about the generator. */
   public Map<String, Object> getConditions() {
     return Map.of(
         "clients",
-        dedicatedSessions ? "separate" : "shared",
+        clientKind.name().toLowerCase(Locale.ROOT),
         "shard",
         shard.toString(),
         "generator_thread_count",

@@ -1,6 +1,7 @@
 package io.spatefs.bench.load;
 
 import io.spatefs.protocol.config.WorkShare;
+import java.util.SplittableRandom;
 
 /** One of {@code count} generators that divide the workers of a run. */
 public record Shard(int index, int count) {
@@ -10,6 +11,11 @@ public record Shard(int index, int count) {
   public static Shard parse(String text) {
     WorkShare share = WorkShare.parse(text);
     return new Shard(share.index(), share.count());
+  }
+
+  /** Returns a generator whose values differ from those of the other shards. */
+  public SplittableRandom createRandom(long seed) {
+    return new SplittableRandom(seed * count + index);
   }
 
   public boolean contains(long key) {

@@ -1,5 +1,6 @@
 package io.spatefs.bench.load;
 
+import com.google.common.collect.Lists;
 import io.spatefs.bench.report.Latencies;
 import io.spatefs.bench.report.LatencyRecorder;
 import io.spatefs.bench.report.OperationKind;
@@ -12,7 +13,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,11 @@ final class WorkerPool {
     this.random = random;
     peakRate = plan.profile().getPeakRate();
     durationNanos = plan.profile().getDurationNanos();
-    members.forEach(worker -> workers.add(new WorkerState(workers.size(), worker)));
+    for (List<Worker> group :
+        Lists.partition(members, clientPlan.clientKind().getWorkersPerSession())) {
+      SharedSession session = new SharedSession(workers.size());
+      group.forEach(worker -> workers.add(new WorkerState(session, worker)));
+    }
   }
 
   /** Starts the load. The result has the dispatch delays, once every operation is recorded. */
@@ -115,7 +119,7 @@ final class WorkerPool {
     int previousCount = activeCount;
     activeCount = count;
     for (int index = count; index < previousCount; index++) {
-      workers.get(index).closeSessionIfUnused();
+      workers.get(index).session.closeIfUnused();
     }
   }
 
@@ -157,8 +161,34 @@ final class WorkerPool {
     }
   }
 
+  /** The session of consecutive workers. It is open while one of them is active or busy. */
+  private final class SharedSession {
+    private final int firstWorkerIndex;
+    private int busyWorkerCount;
+    private @Nullable Session session;
+
+    SharedSession(int firstWorkerIndex) {
+      this.firstWorkerIndex = firstWorkerIndex;
+    }
+
+    Session getOrOpen() {
+      if (session == null) {
+        session = clientLoop.openSession(clientPlan.clientKind());
+      }
+      return session;
+    }
+
+    /** Workers that leave close their sockets, as a process that exits would. */
+    void closeIfUnused() {
+      if (session != null && firstWorkerIndex >= activeCount && busyWorkerCount == 0) {
+        session.close();
+        session = null;
+      }
+    }
+  }
+
   private final class WorkerState {
-    private final int index;
+    private final SharedSession session;
     private final Worker worker;
 
     /** The scheduled starts of the operation in flight and of those that wait for it. */
@@ -166,10 +196,9 @@ final class WorkerPool {
 
     private OperationKind kindInFlight = OperationKind.STAT;
     private long sentNanos;
-    private @Nullable Session dedicatedSession;
 
-    WorkerState(int index, Worker worker) {
-      this.index = index;
+    WorkerState(SharedSession session, Worker worker) {
+      this.session = session;
       this.worker = worker;
     }
 
@@ -177,18 +206,17 @@ final class WorkerPool {
       scheduledNanos.enqueue(nanos);
       if (scheduledNanos.size() == 1) {
         busyCount++;
+        session.busyWorkerCount++;
         sendOperation();
       }
     }
 
     private void sendOperation() {
-      if (dedicatedSession == null && clientPlan.dedicatedSessions()) {
-        dedicatedSession = clientLoop.dedicatedSessions().get();
-      }
       Step step = worker.createNextStep();
       kindInFlight = step.operation().kind();
       sentNanos = System.nanoTime();
-      Objects.requireNonNullElse(dedicatedSession, clientLoop.sharedSession())
+      session
+          .getOrOpen()
           .execute(step.operation(), result -> runUnlessFinished(() -> handleResult(step, result)));
     }
 
@@ -212,18 +240,11 @@ final class WorkerPool {
       }
       if (scheduledNanos.isEmpty()) {
         busyCount--;
-        closeSessionIfUnused();
+        session.busyWorkerCount--;
+        session.closeIfUnused();
         finishIfIdle();
       } else {
         sendOperation();
-      }
-    }
-
-    /** A worker that leaves closes its sockets, as a process that exits would. */
-    void closeSessionIfUnused() {
-      if (dedicatedSession != null && index >= activeCount && scheduledNanos.isEmpty()) {
-        dedicatedSession.close();
-        dedicatedSession = null;
       }
     }
 

@@ -2,6 +2,7 @@ package io.spatefs.bench.replay;
 
 import io.spatefs.bench.load.ClientPlan;
 import io.spatefs.bench.report.LatencyRecorder;
+import io.spatefs.bench.target.ClientKind;
 import io.spatefs.bench.target.ClientLoop;
 import io.spatefs.bench.target.Result;
 import io.spatefs.bench.target.Session;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the timed lines of the workers of one thread: each worker's in order, none before its time.
@@ -46,6 +48,7 @@ final class ReplayLoop {
 
   private final Long2ObjectOpenHashMap<BusyWorker> busyWorkers = new Long2ObjectOpenHashMap<>();
   private final Map<Long, Session> dedicatedSessions = new HashMap<>();
+  private @Nullable Session newestSession;
 
   /** Completes once an interrupted loop has recorded every line that was due. */
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -142,22 +145,19 @@ final class ReplayLoop {
       return;
     }
     worker.sentNanos = System.nanoTime();
-    Session session =
-        context.clientPlan.dedicatedSessions()
-            ? dedicatedSessions.computeIfAbsent(workerId, _ -> clientLoop.dedicatedSessions().get())
-            : clientLoop.sharedSession();
-    session.execute(
-        context.checker.prepareOperation(line),
-        result -> {
-          try {
-            if (!stopped.isDone()) {
-              recordResult(worker.lines.remove(), result, worker.sentNanos);
-              runNextLine(workerId, worker);
-            }
-          } catch (RuntimeException e) {
-            context.buffer.abort(e);
-          }
-        });
+    selectSession(workerId)
+        .execute(
+            context.checker.prepareOperation(line),
+            result -> {
+              try {
+                if (!stopped.isDone()) {
+                  recordResult(worker.lines.remove(), result, worker.sentNanos);
+                  runNextLine(workerId, worker);
+                }
+              } catch (RuntimeException e) {
+                context.buffer.abort(e);
+              }
+            });
   }
 
   private void skipLine(TraceLine line) {
@@ -190,5 +190,22 @@ final class ReplayLoop {
     return context.closedLoop
         ? closedLoopNanos
         : context.recorder.getStartNanos() + line.timeMicros() * 1000;
+  }
+
+  /** Workers share sessions in the order of their first lines. */
+  private Session selectSession(long workerId) {
+    ClientKind kind = context.clientPlan.clientKind();
+    if (kind == ClientKind.SHARED) {
+      return clientLoop.sharedSession();
+    }
+    return dedicatedSessions.computeIfAbsent(
+        workerId,
+        _ -> {
+          if (newestSession == null
+              || dedicatedSessions.size() % kind.getWorkersPerSession() == 0) {
+            newestSession = clientLoop.openSession(kind);
+          }
+          return newestSession;
+        });
   }
 }

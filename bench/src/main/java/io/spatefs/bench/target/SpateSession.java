@@ -1,21 +1,59 @@
 package io.spatefs.bench.target;
 
 import io.spatefs.client.Requests;
+import io.spatefs.client.cache.CacheAnswer;
+import io.spatefs.client.cache.MetadataCache;
+import io.spatefs.client.core.ClientCore;
+import io.spatefs.client.core.ClientMode;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ListingPage;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Translates operations to the requests of a Spate client session. */
 final class SpateSession implements Session {
   private final io.spatefs.client.core.Session session;
+  private final BiConsumer<ClientRequest.Builder, Consumer<ClientReply>> executor;
+  private final Runnable closeAction;
 
-  SpateSession(io.spatefs.client.core.Session session) {
+  private SpateSession(
+      io.spatefs.client.core.Session session,
+      BiConsumer<ClientRequest.Builder, Consumer<ClientReply>> executor,
+      Runnable closeAction) {
     this.session = session;
+    this.executor = executor;
+    this.closeAction = closeAction;
+  }
+
+  static SpateSession open(ClientCore core, ClientMode mode) {
+    var session = core.openSession(mode);
+    return new SpateSession(session, session::execute, session::close);
+  }
+
+  /** The session takes ownership of {@code core} and its {@code cache}. */
+  static SpateSession openCached(EventLoop loop, ClientCore core, MetadataCache cache) {
+    var session = core.openSession(ClientMode.DIRECT);
+    return new SpateSession(
+        session,
+        (builder, callback) -> {
+          ClientRequest request = builder.build();
+          CacheAnswer hit = cache.find(request);
+          if (hit == null) {
+            cache.execute(session, request, answer -> callback.accept(answer.getStoredReply()));
+          } else {
+            loop.execute(() -> callback.accept(hit.getStoredReply()));
+          }
+        },
+        () -> {
+          cache.close();
+          loop.execute(core::close);
+        });
   }
 
   @Override
@@ -23,7 +61,7 @@ final class SpateSession implements Session {
     SpatePath path = operation.path();
     Consumer<ClientReply> onReply = reply -> callback.accept(toResult(reply));
     switch (operation.kind()) {
-      case STAT -> session.execute(Requests.stat(path), onReply);
+      case STAT -> executor.accept(Requests.stat(path), onReply);
       case LIST ->
           listPages(
               operation,
@@ -31,27 +69,27 @@ final class SpateSession implements Session {
               new Listing(operation.retainEntries()),
               callback);
       case CREATE ->
-          session.execute(Requests.create(path, operation.getCreationMode(), false), onReply);
-      case MKDIR -> session.execute(Requests.mkdir(path, operation.getCreationMode()), onReply);
+          executor.accept(Requests.create(path, operation.getCreationMode(), false), onReply);
+      case MKDIR -> executor.accept(Requests.mkdir(path, operation.getCreationMode()), onReply);
       case MKDIRS -> session.mkdirs(path, operation.getCreationMode(), onReply);
       case RENAME ->
-          session.execute(
+          executor.accept(
               Requests.rename(path, Objects.requireNonNull(operation.destination()), false),
               onReply);
       case LINK ->
-          session.execute(
+          executor.accept(
               Requests.link(path, Objects.requireNonNull(operation.destination())), onReply);
       case OPEN, READ, CLOSE, WRITE, CLOSE_WRITTEN ->
           throw new IllegalArgumentException(operation + " needs a mount");
-      case DIRECTORY_TIME -> session.execute(Requests.getChildChangeTime(path), onReply);
-      case DELETE -> session.execute(Requests.delete(path, operation.recursive()), onReply);
-      case SETATTR -> session.execute(createAttributeRequest(operation), onReply);
+      case DIRECTORY_TIME -> executor.accept(Requests.getChildChangeTime(path), onReply);
+      case DELETE -> executor.accept(Requests.delete(path, operation.recursive()), onReply);
+      case SETATTR -> executor.accept(createAttributeRequest(operation), onReply);
     }
   }
 
   @Override
   public void close() {
-    session.close();
+    closeAction.run();
   }
 
   private void listPages(
@@ -59,7 +97,7 @@ final class SpateSession implements Session {
       ClientRequest.Builder request,
       Listing listing,
       Consumer<Result> callback) {
-    session.execute(
+    executor.accept(
         request,
         reply -> {
           switch (reply.getStatus()) {

@@ -1,6 +1,9 @@
 package io.spatefs.bench.target;
 
 import com.google.common.base.Suppliers;
+import io.spatefs.client.cache.CacheMode;
+import io.spatefs.client.cache.MetadataCache;
+import io.spatefs.client.cache.TokenIdentity;
 import io.spatefs.client.core.ClientCore;
 import io.spatefs.client.core.ClientMode;
 import io.spatefs.protocol.config.Setting;
@@ -59,12 +62,29 @@ public final class SpateTarget implements Target {
           ClientCore core = new ClientCore(runtime, runtime, settings);
           // Opened on first use: a direct session makes the core fetch whole routing tables.
           Supplier<Session> shared =
-              Suppliers.memoize(() -> new SpateSession(core.openSession(ClientMode.DIRECT)));
+              Suppliers.memoize(() -> SpateSession.open(core, ClientMode.DIRECT));
           return new ClientLoop(
               runtime,
               (operation, callback) -> shared.get().execute(operation, callback),
-              () -> new SpateSession(core.openSession(ClientMode.LIGHT)));
+              kind ->
+                  kind == ClientKind.NODES
+                      ? openNodeSession(runtime)
+                      : SpateSession.open(core, ClientMode.LIGHT));
         });
+  }
+
+  private Session openNodeSession(NettyRuntime runtime) {
+    ClientCore core = new ClientCore(runtime, runtime, settings);
+    TokenIdentity identity = TokenIdentity.of(token);
+    MetadataCache cache =
+        new MetadataCache(
+            runtime,
+            core,
+            CacheMode.getConfigured(settings),
+            MetadataCache.getConfiguredBytes(settings),
+            () -> identity);
+    cache.selectModeByClock();
+    return SpateSession.openCached(runtime, core, cache);
   }
 
   @Override

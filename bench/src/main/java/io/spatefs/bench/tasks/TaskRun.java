@@ -1,11 +1,14 @@
 package io.spatefs.bench.tasks;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.bench.load.ArrivalProcess;
 import io.spatefs.bench.load.ClientPlan;
 import io.spatefs.bench.load.Progress;
 import io.spatefs.bench.load.RunMonitor;
+import io.spatefs.bench.load.Shard;
 import io.spatefs.bench.report.LatencyRecorder;
 import io.spatefs.bench.report.OperationKind;
 import io.spatefs.bench.report.Report;
@@ -14,22 +17,27 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the {@code tasks} workload: {@link #runSetup}, then {@link #runLoad}. */
 public final class TaskRun implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskRun.class);
+
+  private static final int MAX_WORKER_COUNT = 4096;
+  private static final Duration SETUP_POLL_INTERVAL = Duration.ofMillis(100);
 
   // An unfinished task counts with the calls of an average one, or it would hardly affect a p99.
   private static final int MEAN_READ_COUNT = 99;
@@ -45,6 +53,13 @@ public final class TaskRun implements AutoCloseable {
   }
 
   TaskRun(TaskPlan plan, ClientPlan clientPlan, String workerProgram) {
+    int shardCount = clientPlan.shard().count();
+    checkArgument(
+        plan.workerCount() >= shardCount
+            && plan.workerCount() <= (long) MAX_WORKER_COUNT * shardCount,
+        "--workers is %s; expected 1 to %s for each shard of tasks",
+        plan.workerCount(),
+        MAX_WORKER_COUNT);
     this.plan = plan;
     this.clientPlan = clientPlan;
     this.workerProgram = workerProgram;
@@ -52,10 +67,13 @@ public final class TaskRun implements AutoCloseable {
 
   /** Starts the workers, which create the shared files. */
   public void runSetup() throws IOException {
-    for (int index = 0; index < plan.workerCount(); index++) {
-      workers.add(new TaskWorker(workerProgram, plan, index, clientPlan.timeout()));
+    Shard shard = clientPlan.shard();
+    for (int index = shard.index(); index < plan.workerCount(); index += shard.count()) {
+      workers.add(new TaskWorker(workerProgram, plan, index, workers.size(), clientPlan.timeout()));
     }
-    runSetupCommand("create_root", workers.subList(0, 1));
+    List<TaskWorker> creators = workers.subList(0, shard.index() == 0 ? 1 : 0);
+    runSetupCommand("create_root", creators);
+    awaitSetupStep("root", 1);
     for (int index = 1; index < plan.mounts().size(); index++) {
       checkArgument(
           Files.isDirectory(plan.getRoot(index)),
@@ -63,8 +81,33 @@ public final class TaskRun implements AutoCloseable {
           plan.getRoot(index));
     }
     runSetupCommand("drop_privileges", workers);
-    runSetupCommand("create_directories", workers.subList(0, 1));
+    runSetupCommand("create_directories", creators);
+    awaitSetupStep("directories", 1);
     runSetupCommand("create_files", workers);
+    awaitSetupStep("files", shard.count());
+  }
+
+  /** Waits until the first {@code shardCount} shards have marked {@code step} as complete. */
+  private void awaitSetupStep(String step, int shardCount) throws IOException {
+    if (clientPlan.shard().count() == 1) {
+      return;
+    }
+    IntFunction<Path> getMarker = index -> plan.getRoot(0).resolve(".setup-" + step + "-" + index);
+    if (clientPlan.shard().index() < shardCount) {
+      Files.createFile(getMarker.apply(clientPlan.shard().index()));
+    }
+    Instant deadline = clientPlan.computeSetupDeadline(plan.warmup());
+    for (int index = 0; index < shardCount; index++) {
+      while (!Files.exists(getMarker.apply(index))) {
+        checkState(
+            Instant.now().isBefore(deadline),
+            "shard %s did not finish its setup below %s by %s",
+            index,
+            plan.getRoot(0),
+            deadline);
+        Uninterruptibles.sleepUninterruptibly(SETUP_POLL_INTERVAL);
+      }
+    }
   }
 
   private static void runSetupCommand(String command, List<TaskWorker> recipients)
@@ -89,7 +132,7 @@ public final class TaskRun implements AutoCloseable {
     Load load = new Load(new LatencyRecorder(clientPlan.computeStartNanos(plan.warmup())));
     try (RunMonitor monitor = new RunMonitor(servers, load.recorder, listener)) {
       load.runTasks(interruption);
-      return monitor.createReport(conditions);
+      return monitor.createReport(conditions, (double) workers.size() / plan.workerCount());
     }
   }
 
@@ -105,6 +148,7 @@ public final class TaskRun implements AutoCloseable {
     conditions.put("directory_count", plan.layout().directoryCount());
     conditions.put("files_per_directory", plan.layout().filesPerDirectory());
     conditions.put("zipf_exponent", plan.layout().zipfExponent());
+    conditions.put("max_file_bytes", plan.maxFileBytes());
     conditions.put("profile", plan.profile().toString());
     conditions.put("worker_count", plan.workerCount());
     conditions.put("warmup_seconds", plan.warmup().toMillis() / 1e3);
@@ -123,7 +167,11 @@ public final class TaskRun implements AutoCloseable {
   private final class Load {
     private final LatencyRecorder recorder;
     private final ArrivalProcess arrivals =
-        new ArrivalProcess(plan.profile(), plan.warmup(), 1, new SplittableRandom(plan.seed()));
+        new ArrivalProcess(
+            plan.profile(),
+            plan.warmup(),
+            (double) workers.size() / plan.workerCount(),
+            clientPlan.shard().createRandom(plan.seed()));
 
     /** The scheduled starts of the tasks that workers have taken and that are not yet recorded. */
     private final Map<TaskWorker, Long> pendingTasks = new HashMap<>();

@@ -47,21 +47,23 @@ final class TaskWorker implements AutoCloseable {
 
   private final Process process;
 
-  /** Worker {@code index} is the engine on mount {@code index}, and runs its tasks on the next. */
-  TaskWorker(String program, TaskPlan plan, int index, Duration timeout) throws IOException {
+  /** The worker is the engine on the mount {@code mountIndex}, and runs its tasks on the next. */
+  TaskWorker(String program, TaskPlan plan, int index, int mountIndex, Duration timeout)
+      throws IOException {
     List<String> command =
         Stream.of(
                 "python3",
                 "-ISc",
                 program,
-                plan.getRoot(index),
-                plan.getRoot(index + 1),
+                plan.getRoot(mountIndex),
+                plan.getRoot(mountIndex + 1),
                 plan.user(),
                 index,
                 plan.workerCount(),
                 plan.seed(),
                 plan.layout().directoryCount(),
                 plan.layout().filesPerDirectory(),
+                plan.maxFileBytes(),
                 plan.layout().zipfExponent(),
                 timeout.toMillis() / 1e3)
             .map(Object::toString)

@@ -22,6 +22,7 @@ STAT, LIST, OPEN, READ, CLOSE, CREATE, WRITE, CLOSE_WRITTEN, MKDIR, RENAME, DELE
 HEADER = struct.Struct("=iiii")
 KIB = 1024
 MAX_FILE_BYTES = 256 * KIB
+MAX_LINE_BYTES = 400
 MODULE_COUNT = 200
 SEARCH_PATH = ("env/lib/python3", "env/lib/python3/lib-dynload", "env/lib/python3/site-packages")
 STEP_COUNT = 4
@@ -128,7 +129,8 @@ class Outcome:
 class SharedFiles:
     """The inputs and modules, which every worker derives from the seed. Paths are relative to the root."""
 
-    def __init__(self, seed, workflow_count, inputs_per_workflow, zipf_exponent):
+    def __init__(self, seed, workflow_count, inputs_per_workflow, max_file_bytes, zipf_exponent):
+        self.max_file_bytes = max_file_bytes
         generator = random.Random(seed)
         self.pool = generator.randbytes(2 * MAX_FILE_BYTES)
         self.workflows = [f"work/workflow-{index}" for index in range(workflow_count)]
@@ -145,11 +147,11 @@ class SharedFiles:
             itertools.accumulate(rank**-zipf_exponent for rank in range(1, max(len(self.inputs), MODULE_COUNT) + 1))
         )
 
-    @staticmethod
-    def draw_range(generator, min_bytes, max_bytes):
-        """Returns a slice of the pool whose length is log-uniform."""
+    def draw_range(self, generator, min_bytes, max_bytes):
+        """Returns a slice of the pool whose length is log-uniform, and then limited to max_file_bytes."""
         offset = generator.randrange(MAX_FILE_BYTES)
-        return slice(offset, offset + int(min_bytes * (max_bytes / min_bytes) ** generator.random()))
+        byte_count = int(min_bytes * (max_bytes / min_bytes) ** generator.random())
+        return slice(offset, offset + min(byte_count, self.max_file_bytes))
 
     def draw_skewed(self, generator, population, count):
         return generator.choices(population, cum_weights=self.cumulative_weights[: len(population)], k=count)
@@ -179,8 +181,8 @@ class Task:
         self.uses_hard_links = generator.random() < 1 / 3
         self.modules = shared.draw_skewed(generator, shared.modules, generator.randint(5, 11))
         self.outputs = {f"output-{index}": draw_contents(200, 128 * KIB) for index in range(generator.randint(1, 3))}
-        self.stdout_lines = [draw_contents(40, 400) for _ in range(len(self.outputs) + 2)]
-        self.log_line = draw_contents(40, 400)
+        self.stdout_lines = [draw_contents(40, MAX_LINE_BYTES) for _ in range(len(self.outputs) + 2)]
+        self.log_line = draw_contents(40, MAX_LINE_BYTES)
 
     def list_files(self):
         return [*self.scripts, *self.inputs, *self.outputs, "stdout", "rc"]
@@ -189,18 +191,21 @@ class Task:
 class Worker:
     def __init__(self, arguments):
         self.engine_root, self.task_root, self.user = arguments[:3]
-        self.index, self.worker_count, seed, workflow_count, inputs_per_workflow = map(int, arguments[3:8])
-        zipf_exponent, self.timeout_seconds = map(float, arguments[8:])
-        self.shared = SharedFiles(seed, workflow_count, inputs_per_workflow, zipf_exponent)
+        self.index, self.worker_count, seed, workflow_count, inputs_per_workflow, max_file_bytes = map(int, arguments[3:9])
+        zipf_exponent, self.timeout_seconds = map(float, arguments[9:])
+        self.shared = SharedFiles(seed, workflow_count, inputs_per_workflow, max_file_bytes, zipf_exponent)
         self.generator = random.Random(f"{seed}/{self.index}")
         self.task_count = 0
         self.reset_history()
 
     def reset_history(self):
         """Forgets the files that outlive a task, since an aborted task leaves them in an unknown state."""
+        self.rotate_log()
+        self.previous_task = None
+
+    def rotate_log(self):
         self.log_path = f"logs/worker-{self.index}-{self.task_count}.log"
         self.log_size = 0
-        self.previous_task = None
 
     def find_account_ids(self):
         try:
@@ -230,6 +235,8 @@ class Worker:
             outcome.write_file(f"{self.engine_root}/{path}", self.shared.pool[extent])
 
     def run_task(self, outcome):
+        if self.log_size + MAX_LINE_BYTES > self.shared.max_file_bytes:
+            self.rotate_log()
         self.task_count += 1
         task = Task(f"task-{self.index}-{self.task_count}", self.shared, self.generator)
         self.prepare_task(outcome, task)

@@ -8,10 +8,13 @@ import io.spatefs.bench.load.LoadProfile;
 import io.spatefs.bench.load.Shard;
 import io.spatefs.bench.report.Report;
 import io.spatefs.bench.report.ReportFiles;
+import io.spatefs.bench.report.ReportMerger;
 import io.spatefs.bench.report.TaskSummary;
+import io.spatefs.bench.target.ClientKind;
 import io.spatefs.bench.workload.Layout;
 import io.spatefs.protocol.SpatePath;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -33,6 +36,7 @@ class TaskRunTest {
 
   @TempDir private Path directory = Path.of("");
   private ClientPlan clientPlan = ClientPlan.DEFAULT;
+  private int maxFileBytes = TaskPlan.MAX_FILE_BYTES;
 
   @BeforeEach
   void allowSearchByWorkers() throws IOException {
@@ -58,6 +62,40 @@ class TaskRunTest {
     ReportFiles.write(file, report);
     assertThat(getTasks(ReportFiles.read(file)).taskCount())
         .isEqualTo(getTasks(report).taskCount());
+  }
+
+  @Test
+  void shardsDivideTheWorkersAndTheirReportsAddUp() {
+    maxFileBytes = 4096;
+    String sizeCheck =
+        replaceFunction(
+            "write",
+            "if get_path(arguments[0])[0] == '/' and os.fstat(arguments[0]).st_size + len(arguments[1]) > 4096: raise OSError(errno.EFBIG, 'EFBIG')");
+
+    List<Report> reports =
+        Stream.of(0, 1).map(index -> startShard(new Shard(index, 2), sizeCheck)).toList().stream()
+            .map(CompletableFuture::join)
+            .toList();
+    Report merged = ReportMerger.merge(reports);
+
+    assertThat(reports).allMatch(Report::hasPassed);
+    assertThat(getTasks(merged).taskCount())
+        .isEqualTo(reports.stream().mapToLong(report -> getTasks(report).taskCount()).sum())
+        .isBetween(15L, 45L);
+    assertThat(getTasks(merged).callsPerTask()).isBetween(120.0, 170.0);
+  }
+
+  private CompletableFuture<Report> startShard(Shard shard, String fault) {
+    ClientPlan shardPlan = new ClientPlan(1, ClientKind.SHARED, shard, null, Duration.ofMinutes(1));
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return runTasks(shardPlan, fault);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        Thread.ofPlatform()::start);
   }
 
   @Test
@@ -129,7 +167,7 @@ class TaskRunTest {
 
   @Test
   void endsAtTheTimeoutIfCallsNeverReturn() throws IOException {
-    clientPlan = new ClientPlan(1, false, Shard.WHOLE, null, Duration.ofMillis(200));
+    clientPlan = new ClientPlan(1, ClientKind.SHARED, Shard.WHOLE, null, Duration.ofMillis(200));
 
     Report report = runTasks(replaceFunction("rename", "time.sleep(600)"));
 
@@ -153,14 +191,18 @@ class TaskRunTest {
         new Layout(SpatePath.parse("/run"), 4, 5, 2, Layout.DEFAULT_ZIPF_EXPONENT),
         OPEN_LOOP,
         WORKER_COUNT,
+        maxFileBytes,
         Duration.ZERO,
         "bench",
         1);
   }
 
   private Report runTasks(String fault) throws IOException {
-    try (TaskRun run =
-        new TaskRun(createPlan(directory), clientPlan, fault + TaskWorker.readProgram())) {
+    return runTasks(clientPlan, fault);
+  }
+
+  private Report runTasks(ClientPlan plan, String fault) throws IOException {
+    try (TaskRun run = new TaskRun(createPlan(directory), plan, fault + TaskWorker.readProgram())) {
       run.runSetup();
       return run.runLoad(() -> null, _ -> {}, new CompletableFuture<>());
     }
