@@ -19,6 +19,15 @@ The mount table names the coordinator, by which clients translate link targets, 
 Only the topmost mount counts, only if its type is `fuse.spate`, and only if `statfs` gives `ENOTCONN`. `stat` could come from the kernel's cache, and a timeout would take a frozen mount for a dead one.
 Two restarts at once could each see the dead mount, and the slower would unmount the other's new one. The check is therefore repeated under an `flock` of the parent directory.
 
+The first version detached the dead mount at the command's start. A run of `tasks` that killed and restarted a mount then had wrong answers: for the seconds of the start, and for good if that failed,
+the jobs saw the empty directory. Their inputs gave `ENOENT`, and a job that may write there would have lost its output below the new mount.
+
+| Option | Verdict |
+|---|---|
+| Detach immediately before the mount | Leaves milliseconds. It is all that `fusermount3` offers another user than root |
+| Cover the dead mount | Rejected on paper: each kill adds a layer, which reappears at the unmount |
+| **Mount elsewhere, attach that beneath the dead mount, and detach the dead one** | Chosen for root. A kernel without `MOVE_MOUNT_BENEATH` gets the two calls in the other order, which was not tested |
+
 ## Subdirectories
 
 | Option | Verdict |

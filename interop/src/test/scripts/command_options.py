@@ -147,6 +147,32 @@ class CommandTest(ThirdMountTest):
                 finally:
                     mount.kill()
 
+    def test_restart_never_shows_directory_below_dead_mount(self):
+        mount_point = self.create_mount_point()
+        file = mount_point / self.first.name / "f"
+        command = [SPATE, "mount", f"--config={CONFIG}", mount_point]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as mount:
+            mount.stdout.readline()
+            mount.kill()
+        failed = subprocess.run([*command, "-o", f"subdir=/{self.first.name}/absent"], capture_output=True)
+        self.assertNotEqual(failed.returncode, 0)
+        self.assert_errno(errno.ENOTCONN, file.read_bytes)
+
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as mount:
+            try:
+                contents = None
+                while contents is None and mount.poll() is None:
+                    try:
+                        contents = file.read_bytes()
+                    except OSError as error:
+                        self.assertEqual(error.errno, errno.ENOTCONN)
+                self.assertEqual(contents, b"old bytes")
+                self.assertEqual(count_mounts(mount_point), 1)
+                self.assertRegex(subprocess.run(command, capture_output=True).stderr, b"already has a running mount")
+            finally:
+                mount.terminate()
+        self.assertEqual(count_mounts(mount_point), 0)
+
 
 if __name__ == "__main__":
     run_tests(argument_count=4, uid=ROOT)

@@ -1,8 +1,10 @@
 package io.spatefs.fuse;
 
+import com.sun.security.auth.module.UnixSystem;
 import io.spatefs.client.MountTable;
 import io.spatefs.fuse.libfuse.DirectoryLock;
 import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.FuseSession;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,13 +18,17 @@ import org.slf4j.LoggerFactory;
 record MountPoint(Path path) {
   private static final Logger LOGGER = LoggerFactory.getLogger(MountPoint.class);
 
+  interface SessionFactory {
+    FuseSession mountAt(Path directory) throws IOException;
+  }
+
   /** Unlike {@link Path#toRealPath}, it sends no request to a mount on {@code directory}. */
   static MountPoint resolve(Path directory) throws IOException {
     return new MountPoint(directory.toFile().getCanonicalFile().toPath());
   }
 
   /** Returns the mount of Spate that {@link #path} leads to. */
-  Optional<MountTable.Entry> findSpateMount() throws IOException {
+  private Optional<MountTable.Entry> findSpateMount() throws IOException {
     List<MountTable.Entry> stack =
         MountTable.readEntries().stream()
             .filter(mount -> mount.mountPoint().equals(path.toString()))
@@ -33,25 +39,58 @@ record MountPoint(Path path) {
         .filter(MountTable.Entry::isSpate);
   }
 
-  /** Detaches the mounts of Spate whose process has exited. */
-  void removeDeadMounts() throws IOException {
-    while (hasDeadMount()) {
-      // Without the lock, one of two concurrent restarts could unmount the other's new mount.
-      try (DirectoryLock _ = new DirectoryLock(Objects.requireNonNull(path.getParent()))) {
-        if (hasDeadMount()) {
-          LOGGER.warn("detaching the dead mount at {}", path);
-          Process unmount =
-              new ProcessBuilder("fusermount3", "-u", "-z", path.toString()).inheritIO().start();
-          if (unmount.onExit().join().exitValue() != 0) {
-            throw new IOException("fusermount3 cannot detach the dead mount at " + path);
-          }
-        }
+  /** Returns the topmost mount if it is one of Spate, and its process has not exited. */
+  Optional<MountTable.Entry> findRunningMount() throws IOException {
+    return hasDeadMount() ? Optional.empty() : findSpateMount();
+  }
+
+  /**
+   * Mounts in place of a dead mount, if there is one. That stays until now, because programs would
+   * take the directory below it for the namespace: they would miss files, and write to it.
+   */
+  FuseSession mountSession(SessionFactory factory) throws IOException {
+    if (!hasDeadMount()) {
+      return mountOnDirectory(factory);
+    }
+    // Without the lock, one of two concurrent restarts could unmount the other's new mount.
+    try (DirectoryLock _ = new DirectoryLock(Objects.requireNonNull(path.getParent()))) {
+      if (!hasDeadMount()) {
+        return mountOnDirectory(factory);
       }
+      LOGGER.warn("replacing the dead mount at {}", path);
+      if (new UnixSystem().getUid() == 0) {
+        return mountAndReplace(factory);
+      }
+      // fusermount3 cannot mount on a dead mount.
+      Process unmount =
+          new ProcessBuilder("fusermount3", "-u", "-z", path.toString()).inheritIO().start();
+      if (unmount.onExit().join().exitValue() != 0) {
+        throw new IOException("fusermount3 cannot detach the dead mount at " + path);
+      }
+      return factory.mountAt(path);
+    }
+  }
+
+  private FuseSession mountOnDirectory(SessionFactory factory) throws IOException {
+    if (findSpateMount().isPresent()) {
+      throw new IOException("another process has mounted " + path + " meanwhile");
+    }
+    return factory.mountAt(path);
+  }
+
+  private FuseSession mountAndReplace(SessionFactory factory) throws IOException {
+    Path stagingDirectory = Files.createTempDirectory("spate-mount-");
+    try {
+      FuseSession session = factory.mountAt(stagingDirectory);
+      session.replaceMount(path);
+      return session;
+    } finally {
+      Files.delete(stagingDirectory);
     }
   }
 
   /** The kernel caches no statfs(2), and gives ENOTCONN only once the connection has ended. */
-  private boolean hasDeadMount() throws IOException {
+  boolean hasDeadMount() throws IOException {
     if (findSpateMount().isEmpty()) {
       return false;
     }
