@@ -28,6 +28,10 @@
     </dependency>
     <dependency>
       <groupId>io.spatefs</groupId>
+      <artifactId>spate-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
       <artifactId>spate-chaos</artifactId>
     </dependency>
     <dependency>

@@ -75,6 +75,12 @@ final class FaultInjector {
     if (cluster.getOptions().settings().isSet(Setting.ZONES)) {
       faults.addAll(Collections.nCopies(1 + faults.size() / 4, this::cutZonePower));
     }
+    enableFault(() -> selectNamenode(this::isolateFromClients));
+    if (!cluster.getStoreNodes().isEmpty()) {
+      faults.add(this::isolateStoreNodeFromNamenodes);
+      enableFault(() -> partitionProcess(scheduler.drawElement(cluster.getStoreNodes())));
+      enableFault(() -> resetConnections(scheduler.drawElement(cluster.getStoreNodes())));
+    }
     if (workload.hasMounts()) {
       enableFault(() -> workload.selectMount(this::freezeProcess));
       enableFault(() -> workload.selectMount(this::partitionProcess));
@@ -165,7 +171,7 @@ final class FaultInjector {
       }
       return true;
     }
-    if (envelope.hasPeer()) {
+    if (envelope.hasPeer() || envelope.getStore().hasRequest()) {
       triggerArmedFault(sender.getProcess());
     }
     return false;
@@ -173,7 +179,7 @@ final class FaultInjector {
 
   private void triggerArmedFault(SimulatedProcess process) {
     Consumer<SimulatedProcess> fault = armedFault;
-    if (fault != null && scheduler.drawBoolean(0.1)) {
+    if (fault != null && !cluster.getStoreNodes().contains(process) && scheduler.drawBoolean(0.1)) {
       armedFault = null;
       fault.accept(process);
     }
@@ -202,6 +208,19 @@ final class FaultInjector {
 
   private void partitionProcess(SimulatedProcess process) {
     partitionBetween(List.of(process), drawSubset(cluster.getProcesses()));
+  }
+
+  private void isolateFromClients(SimulatedProcess namenode) {
+    partitionFromAllOrSome(
+        namenode, cluster.getProcesses().stream().filter(process -> !isServer(process)).toList());
+  }
+
+  private void isolateStoreNodeFromNamenodes() {
+    partitionFromAllOrSome(scheduler.drawElement(cluster.getStoreNodes()), cluster.getNamenodes());
+  }
+
+  private void partitionFromAllOrSome(SimulatedProcess process, List<SimulatedProcess> others) {
+    partitionBetween(List.of(process), scheduler.drawBoolean(0.5) ? others : drawSubset(others));
   }
 
   /** Leaves a namenode that clients still reach, with its cache and without its lease. */

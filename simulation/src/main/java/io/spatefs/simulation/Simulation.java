@@ -50,7 +50,12 @@ public final class Simulation {
   public static Totals runSeed(long seed, @Nullable Consumer<String> traceSink) {
     Scheduler scheduler = new Scheduler(seed, traceSink);
     ClusterOptions drawn = ClusterOptions.drawOptions(scheduler);
-    ClusterOptions options = seed % 5 == 0 ? drawn.withZones() : drawn;
+    ClusterOptions options =
+        switch (Math.floorMod(seed, 5)) {
+          case 0 -> drawn.withZones();
+          case 1 -> drawn.withStoreNodes();
+          default -> drawn;
+        };
     scheduler.traceEvent(() -> options.getNamenodeOptions().toString());
     SimulatedCluster cluster = new SimulatedCluster(scheduler, options);
     cluster

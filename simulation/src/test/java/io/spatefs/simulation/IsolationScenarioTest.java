@@ -283,12 +283,12 @@ class IsolationScenarioTest {
 
   private static void assertNothingMoves(Scenario scenario, Runnable startFault) {
     List<SpatePath> directories = makeDirectories(scenario);
-    List<Long> expectedEpochs = listEpochs(scenario);
+    List<Long> expectedEpochs = scenario.listEpochs();
     startFault.run();
 
     createFileInEach(scenario, directories);
     scenario.scheduler.runFor(FAULT_NANOS);
-    assertThat(listEpochs(scenario)).isEqualTo(expectedEpochs);
+    assertThat(scenario.listEpochs()).isEqualTo(expectedEpochs);
     ClusterChecker.checkCluster(scenario.cluster);
   }
 
@@ -301,12 +301,5 @@ class IsolationScenarioTest {
             scenario.runConcurrently(
                 directories.stream().map(directory -> createFile(directory.resolve("f"))).toList()))
         .containsOnly(Status.OK);
-  }
-
-  private static List<Long> listEpochs(Scenario scenario) {
-    return IntStream.range(0, PARTITION_COUNT)
-        .mapToObj(
-            partition -> scenario.cluster.getStore().getContents().getState(partition).getEpoch())
-        .toList();
   }
 }

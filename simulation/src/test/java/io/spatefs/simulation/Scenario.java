@@ -88,6 +88,12 @@ final class Scenario {
         .count();
   }
 
+  List<Long> listEpochs() {
+    return IntStream.range(0, cluster.getPartitionCount())
+        .mapToObj(partition -> cluster.getStore().getContents().getState(partition).getEpoch())
+        .toList();
+  }
+
   static Attributes runSuccessfully(SimulatedClient client, ClientRequest.Builder request) {
     ClientReply reply = client.runOperation(request);
     assertThat(reply.getStatus()).as("%s", request).isEqualTo(Status.OK);

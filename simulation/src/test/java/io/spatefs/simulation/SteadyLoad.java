@@ -11,8 +11,8 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.SimulatedClient;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Workers that repeat a task through direct and light sessions, and require every success. */
 final class SteadyLoad {
@@ -20,18 +20,23 @@ final class SteadyLoad {
   private static final int WORKER_COUNT = 48;
 
   private final Scenario scenario;
-  private final List<SimulatedClient> clients = new ArrayList<>();
+  private final List<SimulatedClient> clients;
   private long longestNanos;
   private int runningWorkerCount = WORKER_COUNT;
   private boolean stopped;
 
   SteadyLoad(Scenario scenario) {
+    this(
+        scenario,
+        IntStream.range(0, CLIENT_COUNT)
+            .mapToObj(index -> index < 2 ? ClientMode.DIRECT : ClientMode.LIGHT)
+            .map(mode -> scenario.cluster.addClient(Principal.SERVER, mode))
+            .toList());
+  }
+
+  SteadyLoad(Scenario scenario, List<SimulatedClient> clients) {
     this.scenario = scenario;
-    for (int index = 0; index < CLIENT_COUNT; index++) {
-      clients.add(
-          scenario.cluster.addClient(
-              Principal.SERVER, index < 2 ? ClientMode.DIRECT : ClientMode.LIGHT));
-    }
+    this.clients = clients;
     for (int index = 0; index < WORKER_COUNT; index++) {
       runStep(scenario.makeDirectory(SpatePath.ROOT.resolve("w" + index)), 0);
     }

@@ -89,6 +89,15 @@ public final class StoreAdmin implements AutoCloseable {
     sendRequiredRequest(address, StoreAdminRequest.newBuilder().setForceRecovery(true).build());
   }
 
+  /** Injects a fault: for {@code duration}, {@code address} answers only relayed operations. */
+  public void partitionFromClients(String address, Duration duration) {
+    sendRequiredRequest(
+        address,
+        StoreAdminRequest.newBuilder()
+            .setClientPartitionMillis(Math.toIntExact(duration.toMillis()))
+            .build());
+  }
+
   /**
    * Continues each shard of which {@code address} has the last copy, and returns those shards.
    * Commits that only the two lost disks had are lost.

@@ -154,7 +154,9 @@ public final class StoreNode implements AutoCloseable {
             new HeartbeatSender(heartbeatRuntime, heartbeatRuntime, tuning.getTiming()));
     var server =
         new StoreServer(
-            listenerRuntime, new ReplicatedBackend(context, replicas, supervisor, dispatcher));
+            listenerRuntime,
+            listenerRuntime,
+            new ReplicatedBackend(context, replicas, supervisor, dispatcher));
     supervisor.start(() -> listenerRuntime.listen(address, server));
   }
 

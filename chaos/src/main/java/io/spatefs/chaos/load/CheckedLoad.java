@@ -64,6 +64,11 @@ public final class CheckedLoad implements AutoCloseable {
     return faultyClient;
   }
 
+  /** Starts or ends a network partition between {@code address} and all measured clients. */
+  public void setPartitioned(String address, boolean partitioned) {
+    clients.forEach(client -> client.setPartitioned(address, partitioned));
+  }
+
   /** Runs {@code request} on a random client, so successive operations take different routes. */
   public Operation execute(ClientRequest.Builder request) {
     return clients.get(ThreadLocalRandom.current().nextInt(clients.size())).execute(request);

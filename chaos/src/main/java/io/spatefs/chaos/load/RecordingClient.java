@@ -31,6 +31,7 @@ public final class RecordingClient implements AutoCloseable {
   private final Settings settings;
   private final TokenIdentity identity;
   private final NettyRuntime runtime;
+  private final PartitionedNetwork network;
   private final AtomicInteger callCount = new AtomicInteger();
   private volatile Incarnation incarnation;
 
@@ -43,11 +44,12 @@ public final class RecordingClient implements AutoCloseable {
     identity = TokenIdentity.of(token);
     NettyRuntime newRuntime = NettyRuntime.createClient(settings, token);
     runtime = newRuntime;
+    network = new PartitionedNetwork(newRuntime);
     incarnation = runtime.callAndWait(() -> createIncarnation(0, newRuntime));
   }
 
   private Incarnation createIncarnation(int number, NettyRuntime loop) {
-    ClientCore core = new ClientCore(loop, loop, settings);
+    ClientCore core = new ClientCore(loop, network, settings);
     MetadataCache cache =
         new MetadataCache(
             loop,
@@ -124,6 +126,11 @@ public final class RecordingClient implements AutoCloseable {
           incarnation = createIncarnation(crashed.number + 1, runtime);
           crashed.core.close();
         });
+  }
+
+  /** Starts or ends a network partition between this client and {@code address}. */
+  void setPartitioned(String address, boolean partitioned) {
+    runtime.runAndWait(() -> network.setPartitioned(address, partitioned));
   }
 
   /** Blocks the event loop, and the caller, for {@code duration}. */

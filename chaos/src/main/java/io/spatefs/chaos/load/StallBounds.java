@@ -55,7 +55,7 @@ public final class StallBounds {
     return switch (kind.substring(kind.lastIndexOf('_') + 1)) {
       case "fault", "sharers", "coordinator", "invoker" -> 350;
       case "instance" -> 600;
-      case "store", "client", "mount" -> 1_000;
+      case "store", "client", "clients", "mount" -> 1_000;
       // A takeover may have to wait for the election of a store leader.
       case "zone" -> 1_600;
       default -> 0;

@@ -5,7 +5,11 @@ import io.spatefs.chaos.load.Tasks;
 import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.platform.local.Role;
 import io.spatefs.platform.local.RoleProcess;
+import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.InstanceSignal;
+import io.spatefs.protocol.wire.InstanceStatus;
+import io.spatefs.store.StoreAdmin;
+import io.spatefs.store.StoreException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,6 +145,8 @@ public final class RandomScenario implements Scenario {
       case RESIZE_FLEET -> resizeFleet(run, random);
       case KILL_CLIENT -> run.load().getFaultyClient().crashAndRestart();
       case FREEZE_CLIENT -> run.load().getFaultyClient().freezeFor(duration);
+      case PARTITION_CLIENTS -> partitionClients(run, duration, random);
+      case PARTITION_STORE -> partitionStoreNode(run, duration, random);
       case KILL_STORE, KILL_COORDINATOR, KILL_INVOKER ->
           stopProcesses(run, drawProcesses(kind, 1, random), InstanceSignal.KILL, duration);
       case FREEZE_STORE, FREEZE_COORDINATOR, FREEZE_INVOKER ->
@@ -156,6 +162,38 @@ public final class RandomScenario implements Scenario {
           stopProcesses(
               run, drawProcesses(kind, Integer.MAX_VALUE, random), InstanceSignal.STOP, duration);
     }
+  }
+
+  /** Cuts off one instance from only the load's clients. */
+  private static void partitionClients(ScenarioRun run, Duration duration, RandomGenerator random)
+      throws IOException {
+    String address =
+        drawAddress(
+            run.fleet().listServingInstances().stream().map(InstanceStatus::getAddress).toList(),
+            random);
+    run.load().setPartitioned(address, true);
+    Tasks.sleepFor(duration);
+    run.load().setPartitioned(address, false);
+  }
+
+  /** Cuts off one store node from only the namenodes. */
+  private static void partitionStoreNode(ScenarioRun run, Duration duration, RandomGenerator random)
+      throws IOException {
+    String address = drawAddress(run.settings().getAddresses(Setting.STORE_ADDRESSES), random);
+    try (StoreAdmin admin = new StoreAdmin(run.settings())) {
+      admin.partitionFromClients(address, duration);
+    } catch (StoreException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    Tasks.sleepFor(duration);
+  }
+
+  private static String drawAddress(List<String> addresses, RandomGenerator random)
+      throws IOException {
+    if (addresses.isEmpty()) {
+      throw new IOException("no server is available as a target");
+    }
+    return addresses.get(random.nextInt(addresses.size()));
   }
 
   /** Chooses a size from two thirds of the initial one to twice that one. */

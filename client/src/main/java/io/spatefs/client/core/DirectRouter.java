@@ -1,6 +1,7 @@
 package io.spatefs.client.core;
 
 import io.spatefs.protocol.RoutingView;
+import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.RoutedInstance;
 import java.util.LinkedHashMap;
@@ -128,9 +129,22 @@ final class DirectRouter implements Router {
   }
 
   @Override
-  public void applyAdvice(Link link, ClientReply reply) {
-    if (reply.getRoutingVersion() > core.discovery.getView().getVersion()) {
+  public boolean hasReplaced(Link link) {
+    return link.isBypassed() && selectEstablishedLink() != null;
+  }
+
+  @Override
+  public void applyAdvice(Link link, int partition, ClientReply reply) {
+    long version = core.discovery.getView().getVersion();
+    if (reply.getRoutingVersion() > version) {
       core.discovery.requestRefresh(this);
+    } else if (reply.getRoutingVersion() == version && !Statuses.isRetryable(reply.getStatus())) {
+      // A relay has forwarded the attempt, by the same table.
+      RoutedInstance owner = getOwner(partition);
+      Link ownerLink = owner == null ? null : findOpenedLink(owner);
+      if (ownerLink != null) {
+        ownerLink.recordRelayedAnswer();
+      }
     }
   }
 

@@ -112,7 +112,7 @@ final class LightRouter implements Router {
   }
 
   @Override
-  public void applyAdvice(Link link, ClientReply reply) {
+  public void applyAdvice(Link link, int partition, ClientReply reply) {
     failing &= Statuses.isRetryable(reply.getStatus());
     if (!reply.getFallbackAddress().isEmpty()) {
       advisedAddress = reply.getFallbackAddress();

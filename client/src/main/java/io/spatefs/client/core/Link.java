@@ -47,6 +47,10 @@ final class Link implements Network.Handler {
   private boolean answered;
   private boolean suspect;
   private boolean pingPending;
+
+  /** The server has answered through a relay since this link became suspect. */
+  private boolean bypassed;
+
   private boolean closeCheckScheduled;
   private boolean leaseLapsed;
   private boolean draining;
@@ -183,6 +187,19 @@ final class Link implements Network.Handler {
     }
   }
 
+  /** Records an answer that this link's server has given through a relay. */
+  void recordRelayedAnswer() {
+    if (suspect && !bypassed) {
+      bypassed = true;
+      core.expediteCheck();
+    }
+  }
+
+  /** Returns whether this link has failed, and its server has not. */
+  boolean isBypassed() {
+    return bypassed;
+  }
+
   boolean hasAnswered() {
     return answered;
   }
@@ -244,6 +261,7 @@ final class Link implements Network.Handler {
     }
     answered = true;
     suspect = false;
+    bypassed = false;
     pingPending = false;
     leaseLapsed = envelope.getRoutingReply().getLeaseLapsed();
     core.dispatchReply(envelope, monotonicNanos);

@@ -19,18 +19,19 @@ interface Router {
   /** Returns the owner of {@code partition}, if this router uses a routing table. */
   @Nullable RoutedInstance getOwner(int partition);
 
-  /** Applies the routing advice in {@code reply}. */
-  void applyAdvice(Link link, ClientReply reply);
+  /** Learns from {@code reply}, which answers an attempt for {@code partition}. */
+  void applyAdvice(Link link, int partition, ClientReply reply);
 
   /** Returns whether attempts go to a relay that is chosen regardless of their partition. */
   default boolean usesRelay() {
     return false;
   }
 
-  /** Returns whether {@code link} has failed, and this router now has a relay that answers. */
-  default boolean hasReplaced(Link link) {
-    return false;
-  }
+  /**
+   * Returns whether {@code link} has failed, and this router now has a relay that answers. Resends
+   * then need no retry budget, because they add no load to a slow server.
+   */
+  boolean hasReplaced(Link link);
 
   /** Closes each link once its calls have ended. */
   void close();

@@ -82,6 +82,12 @@ public record ClusterOptions(
         scheduler.drawElement(List.of(0.0, 0.02)));
   }
 
+  /** Makes the namenodes use the production store client, and three nodes on the network. */
+  public ClusterOptions withStoreNodes() {
+    return withSetting(Setting.STORE_ADDRESSES, "store0:1,store1:1,store2:1")
+        .withSetting(Setting.SHARD_COUNT, Math.min(3, getNamenodeOptions().partitionCount()));
+  }
+
   public ClusterOptions withSetting(Setting setting, Object value) {
     return new ClusterOptions(
         settings.with(setting, value),

@@ -13,6 +13,7 @@ import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedNetwork;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import io.spatefs.simulation.runtime.SimulatedStore;
+import io.spatefs.store.server.StoreServer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class SimulatedCluster {
   private final SimulatedPlatform platform;
   private final Map<Integer, SimulatedProcess> coordinators = new TreeMap<>();
   private final List<SimulatedProcess> processes = new ArrayList<>();
+  private final List<SimulatedProcess> storeNodes = new ArrayList<>();
   private final List<Operation> history = new ArrayList<>();
   private final Map<String, Attributes> initialEntries = new HashMap<>();
   private Consumer<SimulatedProcess> processListener = _ -> {};
@@ -45,6 +47,9 @@ public final class SimulatedCluster {
     network = new SimulatedNetwork(scheduler, LinkFaults.createReliable(options.latencyNanos()));
     store = new SimulatedStore(scheduler, LinkFaults.createReliable(options.storeLatencyNanos()));
     platform = new SimulatedPlatform(this);
+    if (options.settings().isSet(Setting.STORE_ADDRESSES)) {
+      options.settings().getAddresses(Setting.STORE_ADDRESSES).forEach(this::startStoreNode);
+    }
     for (int index = 0; index < getCoordinatorAddresses().size(); index++) {
       startCoordinator(index);
     }
@@ -81,6 +86,11 @@ public final class SimulatedCluster {
   /** Returns the last process of each coordinator. One that has crashed restarts by itself. */
   public List<SimulatedProcess> getCoordinators() {
     return List.copyOf(coordinators.values());
+  }
+
+  /** Returns an empty list unless the cluster has {@link ClusterOptions#withStoreNodes}. */
+  public List<SimulatedProcess> getStoreNodes() {
+    return List.copyOf(storeNodes);
   }
 
   public List<SimulatedProcess> getNamenodes() {
@@ -123,6 +133,14 @@ public final class SimulatedCluster {
     processes.add(process);
     process.addCrashListener(() -> processes.remove(process));
     return process;
+  }
+
+  private void startStoreNode(String address) {
+    SimulatedProcess process = createProcess(address, Principal.SERVER);
+    storeNodes.add(process);
+    Network attached = network.attachProcess(process);
+    var backend = new SimulatedStoreNode(store.attachProcess(process), options.settings(), address);
+    attached.listen(address, new StoreServer(process, attached, backend));
   }
 
   private void startCoordinator(int index) {

@@ -103,8 +103,10 @@ public final class SimulatedNetwork {
     NetworkPartition networkPartition =
         findNetworkPartition(sender.getProcess(), receiver.getProcess());
     if (interceptor.interceptMessage(sender, envelope)
-        || (networkPartition != null && networkPartition.lossy)
-        || scheduler.drawBoolean(faults.lossProbability())) {
+        // The store client resends what an open connection has lost only after 15 s.
+        || (!envelope.hasStore()
+            && ((networkPartition != null && networkPartition.lossy)
+                || scheduler.drawBoolean(faults.lossProbability())))) {
       scheduler.traceEvent(
           () ->
               "FAULT withheld: %s -> %s %s"

@@ -93,7 +93,7 @@ public final class PostgresStoreNode {
         schemas.stream().map(schema -> new PostgresShard(schema, runtime)).toList();
     shards.forEach(shard -> resources.register(shard::close));
     var backend = new PostgresBackend(layout, addresses, zones, address, shards);
-    runtime.listen(address, new StoreServer(runtime, backend));
+    runtime.listen(address, new StoreServer(runtime, runtime, backend));
     var poller = new StatusPoller(runtime, runtime, POLL_TIMEOUT);
     scheduleRepeating(() -> backend.pollPeers(poller));
     shards.forEach(shard -> scheduleRepeating(shard::probeServer));
