@@ -86,6 +86,20 @@ public final class StoreEndpoint {
     metrics.addGauge("store_disk_bytes", "Size of tables and Raft logs.", node.getDiskBytes());
     metrics.addGauge(
         "store_free_disk_bytes", "Free space of the data directory.", node.getFreeDiskBytes());
+    if (node.hasScan()) {
+      metrics.addGauge(
+          "store_last_scan_timestamp_seconds",
+          "End of the last complete scan of the checksums, or 0.",
+          node.getScan().getLastEndMillis() / 1e3);
+      metrics.addGauge(
+          "store_last_scan_damaged_files",
+          "Damaged files that the last complete scan found.",
+          node.getScan().getLastDamageCount());
+      metrics.addGauge(
+          "store_damaged_files",
+          "Damaged files that are still in use.",
+          node.getScan().getDamagesCount());
+    }
     for (ReplicaStatus replica : node.getReplicasList()) {
       String[] labels = {"shard", Integer.toString(replica.getShard())};
       metrics.addGauge(

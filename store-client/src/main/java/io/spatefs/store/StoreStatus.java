@@ -1,5 +1,6 @@
 package io.spatefs.store;
 
+import io.spatefs.protocol.wire.DiskScan;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreIdentity;
 import io.spatefs.protocol.wire.StoreMember;
@@ -109,6 +110,9 @@ public record StoreStatus(
                 "store node %s waits for every node of store.addresses to start with %s"
                     .formatted(address, ShardLayout.fromIdentity(node.getIdentity())));
           }
+          node.getScan()
+              .getDamagesList()
+              .forEach(damage -> problems.add(describeDamage(address, damage)));
           node.getReplicasList().stream()
               .filter(replica -> !replica.getDetail().isEmpty())
               .forEach(
@@ -138,6 +142,24 @@ public record StoreStatus(
       }
     }
     return problems;
+  }
+
+  /** Returns whether a node's scan has found a damaged file that is still in use. */
+  public boolean hasDamagedFile() {
+    return nodes.values().stream().anyMatch(node -> node.getScan().getDamagesCount() > 0);
+  }
+
+  private static String describeDamage(String address, DiskScan.Damage damage) {
+    int shard = damage.getFile().getShard();
+    return "store node %s has a damaged file: %s; %s"
+        .formatted(
+            address,
+            damage.getDetail(),
+            damage.getRepairable()
+                ? "it is repaired once a peer has an intact copy and the disk has room for that"
+                : "once the other replicas are healthy, stop the node, delete "
+                    + (shard < 0 ? "its files" : "its directory shard-" + shard)
+                    + " and start it");
   }
 
   private String describeMissingLeader(ShardView shard) {

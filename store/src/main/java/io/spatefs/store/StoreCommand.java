@@ -1,8 +1,11 @@
 package io.spatefs.store;
 
 import io.spatefs.protocol.config.ConfigOptions;
+import io.spatefs.protocol.wire.DiskScan;
+import io.spatefs.protocol.wire.StoreNodeStatus;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +50,8 @@ public final class StoreCommand {
 
   @Command(
       name = "status",
-      description = "Show every replica. The exit status is 0 if all shards are healthy.")
+      description =
+          "Show every replica. The exit status is 0 if all shards are healthy and undamaged.")
   int printStatus(
       @Mixin ConfigOptions config,
       @Option(
@@ -75,8 +79,22 @@ public final class StoreCommand {
                         replica.getTableBytes() >> 20,
                         replica.getLogBytes() >> 20));
       }
+      status.nodes().forEach(StoreCommand::printLastScan);
       status.describeProblems().forEach(System.out::println);
-      return status.isHealthy() ? 0 : 1;
+      return status.isHealthy() && !status.hasDamagedFile() ? 0 : 1;
+    }
+  }
+
+  private static void printLastScan(String address, StoreNodeStatus node) {
+    DiskScan scan = node.getScan();
+    if (scan.getLastEndMillis() != 0) {
+      System.out.printf(
+          "%s: the last complete scan ended at %s and found %d damaged files%n",
+          address,
+          Instant.ofEpochSecond(scan.getLastEndMillis() / 1000),
+          scan.getLastDamageCount());
+    } else if (node.hasScan()) {
+      System.out.println(address + ": the first scan is not complete");
     }
   }
 

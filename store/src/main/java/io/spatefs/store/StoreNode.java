@@ -18,8 +18,10 @@ import io.spatefs.store.raft.NodeContext;
 import io.spatefs.store.raft.NodeLatencies;
 import io.spatefs.store.raft.RaftTransport;
 import io.spatefs.store.raft.SnapshotClient;
+import io.spatefs.store.replica.DiskScanner;
 import io.spatefs.store.replica.NodeSupervisor;
 import io.spatefs.store.replica.RaftDispatcher;
+import io.spatefs.store.replica.ReplicaRepairer;
 import io.spatefs.store.replica.ReplicaSet;
 import io.spatefs.store.replica.ReplicatedBackend;
 import io.spatefs.store.server.ReadPool;
@@ -139,10 +141,15 @@ public final class StoreNode implements AutoCloseable {
             () -> beforeCheckpoint.run());
     ReplicaSet replicas = new ReplicaSet(context);
     resources.register(replicas::close);
+    var scanner = new DiskScanner(directory, replicas, settings);
+    resources.register(scanner::close);
+    var repairer = new ReplicaRepairer(context, replicas, scanner);
+    resources.register(repairer::close);
     var supervisor =
         new NodeSupervisor(
             context,
             replicas,
+            repairer,
             new StatusPoller(peerRuntime, peerRuntime, POLL_TIMEOUT),
             addresses,
             zones);
@@ -156,8 +163,9 @@ public final class StoreNode implements AutoCloseable {
         new StoreServer(
             listenerRuntime,
             listenerRuntime,
-            new ReplicatedBackend(context, replicas, supervisor, dispatcher));
+            new ReplicatedBackend(context, replicas, supervisor, dispatcher, scanner));
     supervisor.start(() -> listenerRuntime.listen(address, server));
+    scanner.start();
   }
 
   /** By default every killed process would leave a copy in the temporary directory. */

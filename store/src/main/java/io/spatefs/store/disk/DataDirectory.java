@@ -164,6 +164,29 @@ public final class DataDirectory implements AutoCloseable {
     return new IdentityFile(root.resolve("identity"));
   }
 
+  public StoredFile getStoredIdentity() {
+    return new StoredFile(
+        getIdentityFile().file(), /* repairable= */ false, this::verifyIdentityFile);
+  }
+
+  private long verifyIdentityFile() throws IOException {
+    long byteCount = DirectFiles.verifyCachedCopy(getIdentityFile().file());
+    try {
+      getIdentityFile().readIdentity(/* hasChecksum= */ true);
+    } catch (StoreException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    return byteCount;
+  }
+
+  public Path getScanFile() {
+    return root.resolve("scan");
+  }
+
+  public Path getRepairDirectory() {
+    return root.resolve("repair");
+  }
+
   public StoreIdentity getIdentity() {
     return identity;
   }

@@ -114,12 +114,10 @@ public final class RowDatabase implements AutoCloseable {
 
   /** RocksDB takes a truncated MANIFEST for a crash, and drops the table files of its lost end. */
   private void requireLiveTableFiles(List<Path> checkpointFiles) throws IOException {
-    Set<Path> liveNames =
-        database.getLiveFilesMetaData().stream()
-            .map(file -> Path.of(file.fileName()).getFileName())
-            .collect(Collectors.toSet());
+    Set<String> liveNames = listTableFileNames();
     for (Path file : checkpointFiles) {
-      if (file.toString().endsWith(".sst") && !liveNames.contains(file.getFileName())) {
+      if (file.toString().endsWith(".sst")
+          && !liveNames.contains(String.valueOf(file.getFileName()))) {
         throw new IOException("its MANIFEST file is corrupt: it omits " + file.getFileName());
       }
     }
@@ -222,6 +220,17 @@ public final class RowDatabase implements AutoCloseable {
       Files.move(file, targetDirectory.resolve(file.getFileName()));
     }
     Files.delete(staging);
+  }
+
+  public Set<String> listTableFileNames() throws IOException {
+    try {
+      return database.getLiveFiles(/* flushMemtable= */ false).files.stream()
+          .map(name -> String.valueOf(Path.of(name).getFileName()))
+          .filter(name -> name.endsWith(".sst"))
+          .collect(Collectors.toSet());
+    } catch (RocksDBException e) {
+      throw new IOException("cannot list the table files of " + directory, e);
+    }
   }
 
   public long getTableBytes() throws RocksDBException {

@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.StoreOperation;
+import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,19 +17,26 @@ import org.rocksdb.SstFileReaderIterator;
 
 /** Verifies table files, and decodes them for a store that cannot ingest them. */
 public final class TableFileReader {
+  /** Only a reader with the filter policy verifies the partitions of a file's filter. */
+  private static final RocksOptions ROCKS_OPTIONS = new RocksOptions(0, 1);
+
   private TableFileReader() {}
 
-  /** Throws if a block of {@code file} does not match its checksum. */
+  /** Throws if a block of {@code file} does not match its checksum. Bypasses all caches. */
   public static void verifyFile(Path file) throws IOException {
     try {
-      verifyChecksums(file);
+      verifyChecksums(file, DirectFiles.supportsDirectReads(file));
     } catch (RocksDBException e) {
       throw new IOException("cannot verify " + file + ": " + e.getMessage(), e);
     }
   }
 
-  static void verifyChecksums(Path file) throws RocksDBException {
-    try (Options options = new Options();
+  static void verifyChecksums(Path file, boolean direct) throws RocksDBException {
+    try (Options options =
+            new Options(
+                    ROCKS_OPTIONS.getDatabaseOptions(),
+                    ROCKS_OPTIONS.getTableOptions(Table.NAMESPACE))
+                .setUseDirectReads(direct);
         SstFileReader reader = new SstFileReader(options)) {
       reader.open(file.toString());
       reader.verifyChecksum();

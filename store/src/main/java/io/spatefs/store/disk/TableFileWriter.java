@@ -45,7 +45,7 @@ public final class TableFileWriter implements AutoCloseable {
             scratchDirectory.resolve("verify-" + Thread.currentThread().threadId()),
             content.toByteArray());
     try {
-      TableFileReader.verifyChecksums(file);
+      TableFileReader.verifyChecksums(file, /* direct= */ false);
       return null;
     } catch (RocksDBException e) {
       return "invalid table file: " + e.getMessage();

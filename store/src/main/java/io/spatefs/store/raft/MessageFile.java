@@ -15,11 +15,11 @@ import java.nio.file.Path;
  * A file with a type name and a Protobuf message, each after its 32-bit length. From format 4 on,
  * the CRC-32C of the message follows.
  */
-final class MessageFile {
+public final class MessageFile {
   private MessageFile() {}
 
   /** Ignores the type name, which differs between the formats of the data directory. */
-  static <T> T readMessage(Path file, Parser<T> parser) throws IOException {
+  public static <T> T readMessage(Path file, Parser<T> parser) throws IOException {
     try (var input = new DataInputStream(Files.newInputStream(file))) {
       input.skipNBytes(input.readInt());
       int expectedBytes = input.readInt();
@@ -43,7 +43,7 @@ final class MessageFile {
     return Hashing.crc32c().hashBytes(content, 0, length).asInt();
   }
 
-  static void writeMessage(Path file, Message message) throws IOException {
+  public static void writeMessage(Path file, Message message) throws IOException {
     byte[] name = message.getClass().getSimpleName().getBytes(StandardCharsets.UTF_8);
     byte[] content = message.toByteArray();
     DurableFiles.replaceFile(

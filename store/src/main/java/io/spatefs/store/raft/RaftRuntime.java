@@ -9,11 +9,13 @@ import io.spatefs.protocol.wire.SnapshotManifest;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.store.ShardView;
 import io.spatefs.store.disk.DurableFiles;
+import io.spatefs.store.disk.StoredFile;
 import io.spatefs.store.disk.TableFileReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -37,7 +39,7 @@ public final class RaftRuntime implements AutoCloseable {
   static final String SNAPSHOT_DIRECTORY = "snapshot";
 
   private static final int SEGMENT_BYTES = 16 << 20;
-  private static final Duration SNAPSHOT_READ_TIMEOUT = Duration.ofSeconds(5);
+  static final Duration SNAPSHOT_READ_TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeContext context;
   private final int shard;
@@ -47,6 +49,7 @@ public final class RaftRuntime implements AutoCloseable {
   private final RecoveryGate gate;
   private final LostVoterTracker lostVoterTracker;
   private final StopMarker stopMarker;
+  private final VoteFile vote;
   private final SnapshotDirectory snapshots;
   private final SegmentLogStorage logStorage;
   private final RaftNode node;
@@ -74,7 +77,7 @@ public final class RaftRuntime implements AutoCloseable {
     long startId = context.directory().activateStart();
     Optional<ReplicaStop> lastStop = stopMarker.consumeMarker();
     Stream.of(Workers.Kind.values()).forEach(kind -> executors.put(kind, createExecutor(kind)));
-    VoteFile vote = new VoteFile(directory.resolve(VOTE_DIRECTORY));
+    vote = new VoteFile(directory.resolve(VOTE_DIRECTORY));
     DurableFiles.createDirectory(vote.directory());
     snapshots =
         new SnapshotDirectory(
@@ -187,6 +190,16 @@ public final class RaftRuntime implements AutoCloseable {
     return response.join();
   }
 
+  /** Returns the vote, the log's segments and the files of the latest snapshot. */
+  public List<StoredFile> listFiles() {
+    List<StoredFile> files = new ArrayList<>(snapshots.listFiles());
+    files.add(new StoredFile(vote.getFile(), /* repairable= */ false, vote::verifyFile));
+    for (LogSegment segment : logStorage.listSegments()) {
+      files.add(new StoredFile(segment.getFile(), /* repairable= */ false, segment::verifyRecords));
+    }
+    return files;
+  }
+
   /** Returns the node, most of whose methods must be called on the loop. */
   public RaftNode getNode() {
     return node;
@@ -195,6 +208,9 @@ public final class RaftRuntime implements AutoCloseable {
   /** Runs on the loop, and calls {@code responder} there. */
   public void handleRequest(RaftMessage request, Consumer<RaftMessage> responder) {
     if (request.hasSnapshotRead()) {
+      if (request.getSnapshotRead().getMinIndex() > snapshots.getPosition().getIndex()) {
+        node.requestSnapshot();
+      }
       context
           .blockingExecutor()
           .execute(

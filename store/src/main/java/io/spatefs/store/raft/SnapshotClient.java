@@ -3,7 +3,11 @@ package io.spatefs.store.raft;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.RpcClient;
+import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.RaftMessage;
+import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.store.MetadataStore;
+import io.spatefs.store.ShardLayout;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -15,6 +19,21 @@ public final class SnapshotClient {
   public SnapshotClient(EventLoop loop, Network network) {
     this.loop = loop;
     this.client = new RpcClient(loop, network);
+  }
+
+  /** Makes {@code leader} log an entry that changes nothing, so that an idle shard advances. */
+  public void requestLogEntry(StoreMember leader, ShardLayout layout, int shard) {
+    Envelope.Builder envelope = Envelope.newBuilder();
+    envelope
+        .getStoreBuilder()
+        .getRequestBuilder()
+        .setPartitionCount(layout.partitionCount())
+        .addOperationsBuilder()
+        .setId(1)
+        .setPartition(layout.getFirstPartition(shard))
+        .getClaimBuilder()
+        .setExpectedEpoch(MetadataStore.IMPOSSIBLE_EPOCH);
+    loop.execute(() -> client.send(leader.getAddress(), envelope));
   }
 
   /** After a failure, {@code callback} receives a message without a body. */

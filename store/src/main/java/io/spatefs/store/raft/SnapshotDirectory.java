@@ -6,11 +6,14 @@ import io.spatefs.protocol.wire.RaftEntry;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.SnapshotManifest;
 import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.store.disk.DirectFiles;
 import io.spatefs.store.disk.DurableFiles;
+import io.spatefs.store.disk.StoredFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -46,17 +49,62 @@ final class SnapshotDirectory implements SnapshotStorage {
 
   /** Returns an empty manifest if {@code root} has no snapshot. */
   static SnapshotManifest readLatestManifest(Path root) throws IOException {
-    OptionalLong latestIndex =
-        MoreFiles.listFiles(root).stream()
-            .map(directory -> directory.getFileName().toString())
-            .filter(name -> name.matches(PREFIX + "\\d+"))
-            .mapToLong(name -> Long.parseLong(name.substring(PREFIX.length())))
-            .max();
+    OptionalLong latestIndex = findLatestIndex(root);
     return latestIndex.isEmpty()
         ? SnapshotManifest.getDefaultInstance()
         : MessageFile.readMessage(
             root.resolve(PREFIX + latestIndex.getAsLong(), MANIFEST_FILE),
             SnapshotManifest.parser());
+  }
+
+  private static OptionalLong findLatestIndex(Path root) throws IOException {
+    return MoreFiles.listFiles(root).stream()
+        .map(directory -> directory.getFileName().toString())
+        .filter(name -> name.matches(PREFIX + "\\d+"))
+        .mapToLong(name -> Long.parseLong(name.substring(PREFIX.length())))
+        .max();
+  }
+
+  /** Returns 0 if {@code root} has no snapshot. */
+  static long readLatestIndex(Path root) throws IOException {
+    return findLatestIndex(root).orElse(0);
+  }
+
+  /** Makes a download the snapshot of a closed replica. {@code index} must exceed its latest. */
+  static void adoptSnapshot(Path root, Path download, long index) throws IOException {
+    DurableFiles.renamePath(download, root.resolve(PREFIX + index));
+  }
+
+  /** Thread-safe. */
+  List<StoredFile> listFiles() {
+    SnapshotManifest latest = manifest;
+    Path directory = getDirectory(latest.getPosition().getIndex());
+    List<StoredFile> files = new ArrayList<>();
+    for (SnapshotManifest.File entry : latest.getFilesList()) {
+      Path file = directory.resolve(entry.getName());
+      files.add(
+          SnapshotVerifier.isTableFile(entry.getName())
+              ? StoredFile.forTableFile(file)
+              : createSmallFile(file, _ -> verifier.verifyFile(file, entry)));
+    }
+    if (latest.hasPosition()) {
+      files.add(
+          createSmallFile(
+              directory.resolve(MANIFEST_FILE),
+              file -> MessageFile.readMessage(file, SnapshotManifest.parser())));
+    }
+    return files;
+  }
+
+  private static StoredFile createSmallFile(Path file, SnapshotVerifier.FileCheck check) {
+    return new StoredFile(
+        file,
+        /* repairable= */ true,
+        () -> {
+          long byteCount = DirectFiles.verifyCachedCopy(file);
+          check.verifyFile(file);
+          return byteCount;
+        });
   }
 
   private Path getDirectory(long index) {

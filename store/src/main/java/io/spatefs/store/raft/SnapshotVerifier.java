@@ -7,9 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** Checks the files of a snapshot. The manifest has a checksum of each that is not a table file. */
-record SnapshotVerifier(TableCheck tableCheck) {
-  /** Throws if a table file does not match its own block checksums. */
-  interface TableCheck {
+record SnapshotVerifier(FileCheck tableCheck) {
+  /** Throws if a file does not match the checksums that it contains. */
+  interface FileCheck {
     void verifyFile(Path file) throws IOException;
   }
 

@@ -1,6 +1,7 @@
 package io.spatefs.store.raft;
 
 import io.spatefs.protocol.wire.RaftVote;
+import io.spatefs.store.disk.DirectFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,7 +10,7 @@ import java.nio.file.Path;
 record VoteFile(Path directory) implements VoteStorage {
   private static final String NO_CANDIDATE = "0.0.0.0:0";
 
-  private Path getFile() {
+  Path getFile() {
     return directory.resolve("raft_meta");
   }
 
@@ -22,6 +23,13 @@ record VoteFile(Path directory) implements VoteStorage {
     return vote.getCandidate().equals(NO_CANDIDATE)
         ? vote.toBuilder().clearCandidate().build()
         : vote;
+  }
+
+  /** Returns the size of the file, which a replica that has never voted lacks. */
+  long verifyFile() throws IOException {
+    long byteCount = Files.notExists(getFile()) ? 0 : DirectFiles.verifyCachedCopy(getFile());
+    readVote();
+    return byteCount;
   }
 
   @Override

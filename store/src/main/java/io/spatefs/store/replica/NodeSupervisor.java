@@ -40,6 +40,7 @@ public final class NodeSupervisor implements AutoCloseable {
 
   private final NodeContext context;
   private final ReplicaSet replicas;
+  private final ReplicaRepairer repairer;
   private final StatusPoller poller;
   private final List<String> configuredAddresses;
 
@@ -64,11 +65,13 @@ public final class NodeSupervisor implements AutoCloseable {
   public NodeSupervisor(
       NodeContext context,
       ReplicaSet replicas,
+      ReplicaRepairer repairer,
       StatusPoller poller,
       List<String> configuredAddresses,
       Map<String, String> configuredZones) {
     this.context = context;
     this.replicas = replicas;
+    this.repairer = repairer;
     this.poller = poller;
     this.configuredAddresses = configuredAddresses;
     zones = new ConcurrentHashMap<>(configuredZones);
@@ -205,6 +208,7 @@ public final class NodeSupervisor implements AutoCloseable {
       updateRoute(view);
       replicas.reconcileShard(view);
     }
+    repairer.advanceRepair(status.shards());
     List<ReplicaStatus> statuses = replicas.getStatuses();
     statuses.forEach(this::logDetail);
     context.directory().recordVoterAddresses(getPeerAddresses());
