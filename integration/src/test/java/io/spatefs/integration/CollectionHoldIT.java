@@ -148,6 +148,34 @@ class CollectionHoldIT {
   }
 
   @Test
+  void collectsFileDeletedBeforeBackupStarted() throws IOException {
+    writeFile("/earlier");
+    deleteFile("/earlier");
+
+    int exitStatus =
+        backUpAndDeleteFile(
+            getContentDirectory(), () -> assertThat(collectGarbage(LONG_TIMEOUT)).isOne());
+
+    assertThat(exitStatus).isZero();
+    assertThat(collectGarbage(LONG_TIMEOUT)).isOne();
+  }
+
+  @Test
+  void holdOutlastsTheLeaseTimeoutBetweenTwoShares() throws IOException {
+    String backup = directory.resolve("backup").toString();
+    Cli.runInProcess(cluster, "backup", "--shard=0/2", backup).requireOutput();
+    deleteFile("/file");
+
+    for (int pass = 0; pass < 3; pass++) {
+      assertThat(collectGarbage(Duration.ZERO)).isZero();
+    }
+
+    assertThat(Cli.runInProcess(cluster, "backup", "--shard=1/2", backup).requireOutput())
+        .contains("is complete");
+    assertThat(collectGarbage(LONG_TIMEOUT)).isOne();
+  }
+
+  @Test
   @ExpectedFailure("a garbage record does not say whether its blobs are newer than a backup's cut")
   void collectsBlobWrittenToAnOlderFileAfterBackupStarted() throws IOException {
     Cli.runInProcess(cluster, "fs", "touch", "/empty").requireOutput();

@@ -1,6 +1,7 @@
 package io.spatefs.admin.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.CollectionHold;
@@ -14,6 +15,7 @@ import io.spatefs.admin.task.ThreadOption;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.config.WorkShare;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
@@ -21,7 +23,11 @@ import io.spatefs.store.StoreCut;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -45,6 +51,8 @@ import picocli.CommandLine.Spec;
       "Repeating it adds a generation to the directory, and copies only new blobs."
     })
 public final class BackupCommand implements Callable<Integer> {
+  private static final Duration MAX_SHARE_TIMEOUT = Duration.ofDays(30);
+
   @Spec CommandSpec command = CommandSpec.create();
   @Mixin ConfigOptions config = new ConfigOptions();
   @Mixin ThreadOption threads = new ThreadOption();
@@ -69,6 +77,18 @@ public final class BackupCommand implements Callable<Integer> {
       description = "After a complete backup, deletes all but the latest N generations.")
   private @Nullable Integer keptCount;
 
+  @Option(
+      names = "--shard",
+      paramLabel = "I/N",
+      description = "Copies share I of N of the contents. The last share completes the generation.")
+  private String shareText = "0/1";
+
+  @Option(
+      names = "--share-timeout",
+      paramLabel = "DURATION",
+      description = "How long a generation waits while none of its shares runs. Default: 1h.")
+  private String shareTimeoutText = "1h";
+
   @Parameters(paramLabel = "DIRECTORY", description = "A new, empty or earlier backup directory.")
   private Path directory = Path.of("");
 
@@ -76,38 +96,153 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkArgument(
         keptCount == null || keptCount > 0, "--keep is %s; expected 1 or more", keptCount);
+    WorkShare share = WorkShare.parse(shareText);
+    checkArgument(
+        share.count() == 1 || !metadataOnly, "expected at most one of --shard and --metadata-only");
+    Duration shareTimeout = Settings.parseDuration("--share-timeout", shareTimeoutText);
+    checkArgument(
+        shareTimeout.compareTo(MAX_SHARE_TIMEOUT) <= 0,
+        "--share-timeout is %s; expected at most %sd",
+        shareTimeoutText,
+        MAX_SHARE_TIMEOUT.toDays());
     Settings settings = config.loadSettings();
     ContentDirectory contents = new ContentDirectory(settings);
     BackupDirectory backup = new BackupDirectory(directory);
+    return share.count() == 1
+        ? copyWhole(settings, contents, backup)
+        : copyShare(settings, contents, backup, share, shareTimeout);
+  }
+
+  private int copyWhole(Settings settings, ContentDirectory contents, BackupDirectory backup)
+      throws IOException {
     try (Closeable _ = backup.lockForWriting();
         StoreAdmin store = new StoreAdmin(settings);
         CollectionHold hold = metadataOnly ? null : CollectionHold.acquire(store, settings)) {
+      PendingGeneration replaced = backup.findPendingGeneration();
       Generation generation = copyMetadata(settings, store, contents, backup, hold);
-      ScanResult result =
-          metadataOnly
-              ? ScanResult.EMPTY
-              : copyContents(contents, backup.openArchive(), generation);
-      // Blobs never change, so a copy that lacks none is complete whatever became of the hold.
-      if (hold != null && !result.problems().isEmpty()) {
-        hold.requireHeld();
+      if (replaced != null) {
+        CollectionHold.releaseRow(store, replaced.plan().holdId());
       }
+      ScanResult result =
+          hold == null
+              ? ScanResult.EMPTY
+              : copyContents(contents, generation, WorkShare.WHOLE, generation.directory(), hold);
       generation.writeSecretPath(settings.getPath(Setting.SECRET_FILE));
-      generation.manifest().writeTo(generation.directory());
-      if (keptCount != null && result.problems().isEmpty()) {
-        try (Closeable lock = backup.tryLockForDeletion()) {
-          if (lock == null) {
-            getOutput()
-                .println("deleted no generation, because a restore is reading the directory");
-          } else {
-            deleteOldGenerations(backup, keptCount);
-          }
+      return completeGeneration(backup, generation, result);
+    }
+  }
+
+  /** Shares meet only in the directory, so none waits for another, and each can be repeated. */
+  private int copyShare(
+      Settings settings,
+      ContentDirectory contents,
+      BackupDirectory backup,
+      WorkShare share,
+      Duration shareTimeout)
+      throws IOException {
+    try (FileChannel locks = backup.lockShare(share);
+        StoreAdmin store = new StoreAdmin(settings)) {
+      FileLock turn = locks.lock(0, 1, /* shared= */ false);
+      PendingGeneration found = backup.findPendingGeneration();
+      CollectionHold joined =
+          found == null ? null : CollectionHold.join(store, settings, found.plan().holdId());
+      try (CollectionHold hold =
+          joined != null ? joined : CollectionHold.acquire(store, settings)) {
+        PendingGeneration pending;
+        if (found != null && joined != null) {
+          requireSamePlan(found.plan(), share, contents);
+          pending = found;
+          pending.deleteResult(share.index());
+        } else {
+          Generation generation = copyMetadata(settings, store, contents, backup, hold);
+          generation.writeSecretPath(settings.getPath(Setting.SECRET_FILE));
+          pending =
+              new PendingGeneration(
+                  generation.directory(),
+                  new PendingGeneration.Plan(
+                      share.count(),
+                      describeOptions(share),
+                      hold.share(shareTimeout),
+                      generation.manifest()));
+          pending.writePlan();
+        }
+        turn.release();
+        ScanResult result =
+            copyContents(
+                contents, pending.getGeneration(), share, pending.getWorkDirectory(), hold);
+        // Closing the channel releases it.
+        locks.lock(0, 1, /* shared= */ false);
+        return recordShare(backup, pending, share, result, hold);
+      }
+    }
+  }
+
+  private String describeOptions(WorkShare share) {
+    return "--shard I/%d%s%s%s"
+        .formatted(
+            share.count(),
+            skipAdopted ? " --skip-adopted" : "",
+            omitSecret ? " --no-secret" : "",
+            keptCount == null ? "" : " --keep " + keptCount);
+  }
+
+  private void requireSamePlan(
+      PendingGeneration.Plan plan, WorkShare share, ContentDirectory contents) throws IOException {
+    checkArgument(
+        plan.options().equals(describeOptions(share)),
+        "the options are '%s', but the incomplete generation has '%s'; match them, or omit --shard to replace it",
+        describeOptions(share),
+        plan.options());
+    checkArgument(
+        plan.manifest().origin().contentDirectory().equals(contents.readIdentity()),
+        "content.directory differs from that of the share that began the incomplete generation");
+  }
+
+  private int recordShare(
+      BackupDirectory backup,
+      PendingGeneration pending,
+      WorkShare share,
+      ScanResult result,
+      CollectionHold hold)
+      throws IOException {
+    checkState(
+        Files.exists(pending.getWorkDirectory()),
+        "a later backup has replaced %s, whose hold had expired; repeat the command",
+        pending.directory());
+    pending.writeResult(share.index(), result);
+    List<Integer> missingShares = pending.listMissingShares();
+    if (!missingShares.isEmpty()) {
+      // The timeout counts from the end of this share.
+      hold.requireHeld();
+      getOutput().println(pending.directory() + " waits for the shares " + missingShares);
+      String subject = "share " + shareText;
+      return result.printVerdict(
+          getOutput(), subject + " is copied", subject + " lacks the bytes of");
+    }
+    int exitStatus =
+        completeGeneration(
+            backup, pending.getGeneration(), pending.mergeResults(examples.getMaxExamples()));
+    hold.release();
+    pending.deletePlan();
+    return exitStatus;
+  }
+
+  private int completeGeneration(BackupDirectory backup, Generation generation, ScanResult result)
+      throws IOException {
+    generation.manifest().writeTo(generation.directory());
+    if (keptCount != null && result.problems().isEmpty()) {
+      try (Closeable lock = backup.tryLockForDeletion()) {
+        if (lock == null) {
+          getOutput().println("deleted no generation, because a restore is reading the directory");
+        } else {
+          deleteOldGenerations(backup, keptCount);
         }
       }
-      return result.printVerdict(
-          getOutput(),
-          generation.directory() + " is complete, " + getScope().getDescription(),
-          generation.directory() + " is written, but lacks the bytes of");
     }
+    return result.printVerdict(
+        getOutput(),
+        generation.directory() + " is complete, " + getScope().getDescription(),
+        generation.directory() + " is written, but lacks the bytes of");
   }
 
   private Generation copyMetadata(
@@ -189,17 +324,29 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private ScanResult copyContents(
-      ContentDirectory contents, BlobArchive archive, Generation generation) throws IOException {
+      ContentDirectory contents,
+      Generation generation,
+      WorkShare share,
+      Path temporaryDirectory,
+      CollectionHold hold)
+      throws IOException {
+    BlobArchive archive = new BackupDirectory(directory).openArchive();
     LongAdder copiedBytes = new LongAdder();
     try (ProgressMeter progress = createProgressMeter("new blobs copied")) {
       ScanResult result =
           generation.scanFiles(
               threads.getThreadCount(),
               examples.getMaxExamples(),
-              new ContentBackup(contents, archive, generation, progress, copiedBytes));
+              share,
+              new ContentBackup(
+                  contents, archive, generation, temporaryDirectory, progress, copiedBytes));
       archive.syncDirectories();
       getOutput()
           .printf(Locale.ROOT, "%s, %,d bytes%n", progress.formatProgress(), copiedBytes.sum());
+      // Blobs never change, so a copy that lacks none is complete whatever became of the hold.
+      if (!result.problems().isEmpty()) {
+        hold.requireHeld();
+      }
       return result;
     }
   }

@@ -1,5 +1,8 @@
 package io.spatefs.admin.backup;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.spatefs.protocol.config.WorkShare;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,6 +17,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -33,22 +37,34 @@ record BackupDirectory(Path root) {
 
   /** Creates the directory if necessary, and excludes other writers until the result is closed. */
   Closeable lockForWriting() throws IOException {
+    return lockRange(0, Long.MAX_VALUE);
+  }
+
+  /**
+   * Like {@link #lockForWriting}, but admits the other shares. They take turns on byte 0 of the
+   * returned channel.
+   */
+  FileChannel lockShare(WorkShare share) throws IOException {
+    return lockRange(1L + share.index(), 1);
+  }
+
+  private FileChannel lockRange(long position, long size) throws IOException {
     DurableFiles.createDirectory(root);
+    // Listed first, because another share creates the lock file before any other.
+    List<Path> children = listChildren("*");
     if (!Files.exists(root.resolve(LOCK_FILE_NAME)) && listGenerations().isEmpty()) {
-      for (Path child : listChildren("*")) {
+      for (Path child : children) {
         if (!child.endsWith("lost+found")) {
           throw new IOException(root + " is not empty, and holds no backup");
         }
       }
     }
     Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
-    FileChannel channel = tryLock(LOCK_FILE_NAME);
+    FileChannel channel = tryLock(LOCK_FILE_NAME, position, size);
     if (channel == null) {
       throw new IOException("another backup is writing to " + root);
     }
-    if (!Files.exists(root.resolve(READER_LOCK_FILE_NAME))) {
-      Files.createFile(root.resolve(READER_LOCK_FILE_NAME));
-    }
+    var _ = root.resolve(READER_LOCK_FILE_NAME).toFile().createNewFile();
     return channel;
   }
 
@@ -72,15 +88,16 @@ record BackupDirectory(Path root) {
 
   /** Returns null while a restore is reading. */
   @Nullable Closeable tryLockForDeletion() throws IOException {
-    return tryLock(READER_LOCK_FILE_NAME);
+    return tryLock(READER_LOCK_FILE_NAME, 0, Long.MAX_VALUE);
   }
 
-  private @Nullable FileChannel tryLock(String fileName) throws IOException {
+  private @Nullable FileChannel tryLock(String fileName, long position, long size)
+      throws IOException {
     FileChannel channel =
         FileChannel.open(
             root.resolve(fileName), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
-      if (channel.tryLock() != null) {
+      if (channel.tryLock(position, size, /* shared= */ false) != null) {
         return channel;
       }
     } catch (OverlappingFileLockException _) {
@@ -144,6 +161,14 @@ record BackupDirectory(Path root) {
     return null;
   }
 
+  /** Returns the last generation if it is incomplete, and was begun by a share. */
+  @Nullable PendingGeneration findPendingGeneration() throws IOException {
+    Map.Entry<Integer, Path> last = listNumberedDirectories().lastEntry();
+    return last == null || Manifest.existsIn(last.getValue())
+        ? null
+        : PendingGeneration.findIn(last.getValue());
+  }
+
   /** Deletes what interrupted commands left, and returns the next generation's new directory. */
   Path createGeneration() throws IOException {
     for (Path directory : listNumberedDirectories().values()) {
@@ -169,7 +194,7 @@ record BackupDirectory(Path root) {
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(directory, directory.equals(root) ? Segment.GLOB : "*")) {
       for (Path file : files) {
-        Files.delete(file);
+        MoreFiles.deleteRecursively(file, RecursiveDeleteOption.ALLOW_INSECURE);
       }
     }
     if (!directory.equals(root)) {

@@ -25,6 +25,7 @@ record ContentBackup(
     ContentDirectory directory,
     BlobArchive archive,
     Generation generation,
+    Path temporaryDirectory,
     ProgressMeter copyProgress,
     LongAdder copiedBytes)
     implements FileScanner.StorageTask {
@@ -54,7 +55,7 @@ record ContentBackup(
             }
           };
     }
-    archive.addObject(fileId, key, data, length, generation.directory());
+    archive.addObject(fileId, key, data, length, temporaryDirectory);
     copiedBytes.add(length);
     copyProgress.addCount(1);
   }

@@ -1,5 +1,6 @@
 package io.spatefs.admin.backup;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.FileScanner;
@@ -8,6 +9,7 @@ import io.spatefs.admin.content.UnreadableFiles;
 import io.spatefs.admin.fsck.FileCheck;
 import io.spatefs.admin.storage.ScratchTable;
 import io.spatefs.admin.task.TaskForker;
+import io.spatefs.protocol.config.WorkShare;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.StoreCut;
@@ -90,6 +92,13 @@ record Generation(Path directory, Manifest manifest) {
   /** Runs {@code task} for every blob and adopted source of the generation's files. */
   ScanResult scanFiles(int threadCount, int maxExamples, FileScanner.StorageTask task)
       throws IOException {
+    return scanFiles(threadCount, maxExamples, WorkShare.WHOLE, task);
+  }
+
+  /** Scans only the files of {@code share}. A hash of the id spreads one directory over all. */
+  ScanResult scanFiles(
+      int threadCount, int maxExamples, WorkShare share, FileScanner.StorageTask task)
+      throws IOException {
     LongAdder sizeOnlyCount = new LongAdder();
     try (UnreadableFiles unreadable = new UnreadableFiles();
         PageIndex pages = new PageIndex(this, threadCount)) {
@@ -98,7 +107,14 @@ record Generation(Path directory, Manifest manifest) {
           threadCount,
           (_, _, rows) -> {
             try (FileScanner.Scan scan = scanner.openScan()) {
-              visitEntries(rows, entry -> scan.addEntry(entry.attributes()));
+              visitEntries(
+                  rows,
+                  entry -> {
+                    if (Hashing.consistentHash(entry.attributes().getId(), share.count())
+                        == share.index()) {
+                      scan.addEntry(entry.attributes());
+                    }
+                  });
               sizeOnlyCount.add(scan.getSizeOnlyCount());
             }
           });

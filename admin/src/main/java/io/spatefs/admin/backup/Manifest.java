@@ -53,7 +53,7 @@ record Manifest(
   private static final Map<String, Object> VERSION_3_FIELDS =
       Map.of("store_version", StoreVersion.UNKNOWN, "secret_version", SecretVersion.UNKNOWN);
 
-  private static final ObjectMapper MAPPER =
+  static final ObjectMapper MAPPER =
       new ObjectMapper()
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);

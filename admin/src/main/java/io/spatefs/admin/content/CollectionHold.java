@@ -4,10 +4,14 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.CutRows;
+import io.spatefs.admin.storage.KeyRange;
+import io.spatefs.admin.storage.LiveRows;
 import io.spatefs.client.content.FileContents;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.CollectionHoldRow;
+import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreOperation.ConditionalWrite;
 import io.spatefs.store.CollectionHoldKeys;
@@ -16,6 +20,7 @@ import io.spatefs.store.StoreCut;
 import io.spatefs.store.StoreException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -34,29 +39,33 @@ public final class CollectionHold implements AutoCloseable {
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
 
   private final StoreAdmin store;
-  private final long id = new SecureRandom().nextLong();
+  private final long id;
   private final ScheduledExecutorService renewer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("collection-hold").factory());
-  private final Thread shutdownHook = new Thread(this::deleteRow);
+  private final Thread shutdownHook = new Thread(this::deleteUnlessShared);
 
-  /** Empty while the hold covers all files. */
-  private List<Long> idCounts = List.of();
+  /** What the next renewal writes, with the renewal count of the last one. */
+  private CollectionHoldRow.Builder row;
 
-  private long renewalCount;
   private ByteString storedValue = ByteString.EMPTY;
 
   /** A write whose outcome is unknown. The next one repeats it first. */
   private @Nullable ByteString pendingValue;
 
-  private CollectionHold(StoreAdmin store) {
+  /** Other processes may renew the row, and it outlasts this one. */
+  private volatile boolean shared;
+
+  private CollectionHold(StoreAdmin store, long id) {
     this.store = store;
+    this.id = id;
+    row = CollectionHoldRow.newBuilder().setId(id);
   }
 
   /** Keeps all blobs of a cut that is opened afterwards, until the result is closed. */
   public static CollectionHold acquire(StoreAdmin store, Settings settings) {
     store.waitUntilAvailable();
-    CollectionHold hold = new CollectionHold(store);
+    CollectionHold hold = new CollectionHold(store, new SecureRandom().nextLong());
     Runtime.getRuntime().addShutdownHook(hold.shutdownHook);
     try {
       // A delayed duplicate of the first write can create the row again, but fails every renewal.
@@ -66,20 +75,51 @@ public final class CollectionHold implements AutoCloseable {
       hold.close();
       throw e;
     }
-    long intervalMillis = FileContents.getRenewalInterval(settings).toMillis();
-    var _ =
-        hold.renewer.scheduleWithFixedDelay(
-            hold::renewInBackground, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    hold.startRenewals(settings);
     return hold;
   }
 
-  /** Lets the collector continue with the files that are newer than {@code cut}. */
+  /** Renews the hold {@code id} that another process has shared. Returns null if it has ended. */
+  public static @Nullable CollectionHold join(StoreAdmin store, Settings settings, long id) {
+    store.waitUntilAvailable();
+    CollectionHold hold = new CollectionHold(store, id);
+    hold.shared = true;
+    if (!hold.adoptLaterRow() || !hold.renewRow()) {
+      return null;
+    }
+    hold.startRenewals(settings);
+    return hold;
+  }
+
+  private void startRenewals(Settings settings) {
+    long intervalMillis = FileContents.getRenewalInterval(settings).toMillis();
+    var _ =
+        renewer.scheduleWithFixedDelay(
+            this::renewInBackground, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Lets the collector continue with the files that are newer than {@code cut}, and its backlog.
+   */
   public void limitToCut(StoreCut cut, int threadCount) {
-    List<Long> cutIdCounts = new CutRows(cut).readIdCounts(threadCount);
+    List<PartitionHeader> headers = new CutRows(cut).readHeaders(threadCount);
     synchronized (this) {
-      idCounts = cutIdCounts;
+      for (PartitionHeader header : headers) {
+        row.addIdCounts(header.getIdCount()).addGarbageEndIndexes(header.getGarbageEndIndex());
+      }
       requireHeld();
     }
+  }
+
+  /**
+   * Returns the id for {@link #join}. The hold now lasts until {@link #release}, or until no
+   * process has renewed it for {@code timeout}.
+   */
+  public synchronized long share(Duration timeout) {
+    row.setMinTimeoutMicros(TimeUnit.MICROSECONDS.convert(timeout));
+    requireHeld();
+    shared = true;
+    return id;
   }
 
   /** Throws {@link IllegalStateException} if the collector may have deleted a blob of the cut. */
@@ -100,14 +140,36 @@ public final class CollectionHold implements AutoCloseable {
   }
 
   private synchronized boolean renewRow() {
-    return (pendingValue == null || replaceValue(pendingValue))
-        && replaceValue(
-            CollectionHoldRow.newBuilder()
-                .setId(id)
-                .setRenewalCount(++renewalCount)
-                .addAllIdCounts(idCounts)
-                .build()
-                .toByteString());
+    do {
+      if ((pendingValue == null || replaceValue(pendingValue))
+          && replaceValue(row.setRenewalCount(row.getRenewalCount() + 1).build().toByteString())) {
+        return true;
+      }
+    } while (shared && adoptLaterRow());
+    return false;
+  }
+
+  /** Continues from another holder's renewal. An earlier value means that writes were lost. */
+  private synchronized boolean adoptLaterRow() {
+    ByteString key = CollectionHoldKeys.encodeKey(id);
+    List<ByteString> values = new ArrayList<>();
+    new LiveRows(store)
+        .scanRows(
+            Partitioning.ROOT_PARTITION,
+            new KeyRange(key, key.concat(ByteString.fromHex("00"))),
+            (_, value) -> values.add(value));
+    ByteString value = values.isEmpty() ? ByteString.EMPTY : values.getFirst();
+    CollectionHoldRow found = Messages.parse(CollectionHoldRow.parser(), value);
+    // The row of a duplicated first write has no id counts.
+    if (found.getIdCountsCount() == 0
+        || found.getRenewalCount()
+            <= Messages.parse(CollectionHoldRow.parser(), storedValue).getRenewalCount()) {
+      return false;
+    }
+    row = found.toBuilder();
+    storedValue = value;
+    pendingValue = null;
+    return true;
   }
 
   private boolean replaceValue(ByteString value) {
@@ -130,15 +192,26 @@ public final class CollectionHold implements AutoCloseable {
                 .setValue(value));
   }
 
-  /** If the store does not confirm promptly, the row expires. */
-  private void deleteRow() {
+  private void deleteUnlessShared() {
+    if (!shared) {
+      release();
+    }
+  }
+
+  /** Ends the shared hold {@code id}, which no process needs any more. */
+  public static void releaseRow(StoreAdmin store, long id) {
+    new CollectionHold(store, id).release();
+  }
+
+  /** Ends the hold for all holders. If the store does not confirm promptly, the row expires. */
+  public void release() {
     store.attemptOperation(createWrite(ByteString.EMPTY, ByteString.EMPTY), RELEASE_TIMEOUT);
   }
 
   @Override
   public void close() {
     renewer.shutdownNow();
-    deleteRow();
+    deleteUnlessShared();
     try {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     } catch (IllegalStateException _) {

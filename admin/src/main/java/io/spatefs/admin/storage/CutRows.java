@@ -1,6 +1,5 @@
 package io.spatefs.admin.storage;
 
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.Messages;
@@ -36,13 +35,16 @@ public record CutRows(StoreCut cut) implements NamespaceRows {
 
   /** Returns {@code PartitionHeader.id_count} by partition. */
   public List<Long> readIdCounts(int threadCount) {
-    long[] counts = new long[getPartitionCount()];
+    return readHeaders(threadCount).stream().map(PartitionHeader::getIdCount).toList();
+  }
+
+  public List<PartitionHeader> readHeaders(int threadCount) {
+    PartitionHeader[] headers = new PartitionHeader[getPartitionCount()];
     TaskForker.runRange(
         threadCount,
         0,
-        counts.length,
-        partition ->
-            counts[partition] = PartitionHeader.parseFrom(readHeader(partition)).getIdCount());
-    return Longs.asList(counts);
+        headers.length,
+        partition -> headers[partition] = PartitionHeader.parseFrom(readHeader(partition)));
+    return List.of(headers);
   }
 }

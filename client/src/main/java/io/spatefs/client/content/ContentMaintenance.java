@@ -84,15 +84,17 @@ final class ContentMaintenance {
     return readRecords(leaseTimeoutMicros, new ArrayList<>());
   }
 
-  /** Returns the files of {@code records} that a backup or a check holds. Expires dead holds. */
-  Set<Long> selectHeldFiles(List<Garbage> records) throws SpateException {
+  /** Returns the files of a page of garbage that a backup or a check holds. Expires dead holds. */
+  Set<Long> selectHeldFiles(int partition, ContentReply page) throws SpateException {
     client.execute(
         ContentCalls.createRequest(Partitioning.ROOT_PARTITION)
             .setSelectHeldFiles(SelectHeldFilesRequest.newBuilder().setBarrier(true)));
     ClientRequest.Builder request = ContentCalls.createRequest(Partitioning.ROOT_PARTITION);
     request
         .getSelectHeldFilesBuilder()
-        .addAllFileIds(records.stream().map(Garbage::getFileId).toList())
+        .addAllFileIds(page.getGarbageList().stream().map(Garbage::getFileId).toList())
+        .setGarbagePartition(partition)
+        .setFirstIndex(page.getGarbageEndIndex() - page.getGarbageCount())
         .setMinAgeMicros(leaseTimeoutMicros)
         .setMaxRenewalMicros(maxRenewalMicros);
     return Set.copyOf(client.execute(request).getContent().getHeldFileIdsList());

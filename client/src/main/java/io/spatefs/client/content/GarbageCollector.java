@@ -109,7 +109,7 @@ public final class GarbageCollector {
         return;
       }
       // The holds must be read after the records.
-      Set<Long> heldIds = maintenance.selectHeldFiles(page.getGarbageList());
+      Set<Long> heldIds = maintenance.selectHeldFiles(partition, page);
       boolean[] collected =
           pass.deleter.deleteContents(
               page.getGarbageList(),

@@ -59,8 +59,13 @@ final class SelectHeldFiles extends ClientOperation {
     // A hold that was not read may cover any file.
     boolean truncated = ScanPages.hasMore(rows, MAX_ROW_COUNT);
     ContentReply.Builder content = reply.getContentBuilder();
-    for (long fileId : request.getSelectHeldFiles().getFileIdsList()) {
-      if (truncated || holds.stream().anyMatch(hold -> coversFile(hold, fileId))) {
+    SelectHeldFilesRequest records = request.getSelectHeldFiles();
+    for (int offset = 0; offset < records.getFileIdsCount(); offset++) {
+      long fileId = records.getFileIds(offset);
+      long index = records.getFirstIndex() + offset;
+      if (truncated
+          || holds.stream()
+              .anyMatch(hold -> coversFile(hold, fileId) && !precedesCut(hold, index))) {
         content.addHeldFileIds(fileId);
       }
     }
@@ -87,7 +92,8 @@ final class SelectHeldFiles extends ClientOperation {
       boolean renewed = earlier.getRenewalCount() != hold.getRenewalCount();
       // A time repair can leave an observation in the future.
       long observedMicros = renewed ? nowMicros : Math.min(nowMicros, earlier.getTimeMicros());
-      if (!renewed && observedMicros <= expiredMicros) {
+      if (!renewed
+          && observedMicros <= Math.min(expiredMicros, nowMicros - hold.getMinTimeoutMicros())) {
         transaction.getWrites().writeRow(rows.getKeys(index), ByteString.EMPTY);
       } else {
         holds.add(hold);
@@ -105,6 +111,17 @@ final class SelectHeldFiles extends ClientOperation {
           .writeRow(CollectionHoldKeys.OBSERVATIONS_KEY, current.build().toByteString());
     }
     return holds;
+  }
+
+  /** Such a garbage record could have been collected before {@code hold} began. */
+  private boolean precedesCut(CollectionHoldRow hold, long garbageIndex) {
+    SelectHeldFilesRequest records = request.getSelectHeldFiles();
+    return records.hasGarbagePartition()
+        && Integer.compareUnsigned(records.getGarbagePartition(), hold.getGarbageEndIndexesCount())
+            < 0
+        && Long.compareUnsigned(
+                garbageIndex, hold.getGarbageEndIndexes(records.getGarbagePartition()))
+            < 0;
   }
 
   private static boolean coversFile(CollectionHoldRow hold, long fileId) {
