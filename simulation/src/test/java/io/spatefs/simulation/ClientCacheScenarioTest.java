@@ -17,6 +17,7 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ActingUser;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.OpenForReadRequest;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.ClusterOptions;
@@ -108,6 +109,22 @@ class ClientCacheScenarioTest {
                 Requests.openForRead(file)
                     .setOpenForRead(OpenForReadRequest.newBuilder().setWithXattrs(true))))
         .allSatisfy(request -> assertThat(mount.cache().find(request)).isNull());
+  }
+
+  @Test
+  void statHasOnlyTheRightsOfItsOwnHandle() {
+    Attributes created = runSuccessfully(scenario.first, createFile(file));
+    ClientRequest.Builder open = Requests.openForRead(file).setWithHandle(true);
+    ClientRequest.Builder stat = Requests.stat(file).setWithHandle(true);
+    mount.loadCache(stat);
+    mount.loadCache(open);
+    EntryHandle readHandle = mount.requireHit(open).getHandle();
+
+    assertThat(readHandle.getRights()).isEqualTo(EntryHandle.Rights.READ);
+    assertThat(mount.requireHit(stat).getHandle().getRights()).isEqualTo(EntryHandle.Rights.NONE);
+    stat.setExpectedId(created.getId()).addHandles(readHandle);
+    assertThat(mount.client().runOperation(stat).getHandle().getRights())
+        .isEqualTo(EntryHandle.Rights.READ);
   }
 
   @Test

@@ -216,7 +216,10 @@ final class CachedRead {
     if (handle != null && !handle.isRecent(ClockReading.read(loop))) {
       handle = null;
     }
-    if (request.getWithHandle() && handle == null) {
+    EntryHandle held = ClientRequests.findHandle(request, file.id);
+    // A namenode copies the rights of the held handle into the new one.
+    if (request.getWithHandle()
+        && (handle == null || (held != null && held.getRights() != EntryHandle.Rights.NONE))) {
       return null;
     }
     ClientReply.Builder reply = describeFile(name, file, handle);

@@ -10,6 +10,7 @@ import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.DirectoryGrant;
+import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.GrantedEntry;
 import io.spatefs.protocol.wire.GrantedRange;
 import io.spatefs.protocol.wire.ListingPage;
@@ -59,7 +60,10 @@ final class GrantInstaller {
 
   private void installHandle() {
     CachedEntry.Handle handle = CachedEntry.Handle.find(reply, call.getSendTime());
-    if (handle == null || request.hasLocator()) {
+    // A stat of any user can get this handle.
+    if (handle == null
+        || request.hasLocator()
+        || reply.getHandle().getRights() != EntryHandle.Rights.NONE) {
       return;
     }
     SpatePath path = ClientRequests.getReplyPath(request);
