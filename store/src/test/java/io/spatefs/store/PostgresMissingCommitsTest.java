@@ -84,6 +84,8 @@ class PostgresMissingCommitsTest extends PostgresFixture {
     postgres.changeSetting("synchronous_standby_names", "server" + STANDBY);
     try (TestCluster cluster = startCluster(postgres.getUrl() + FENCED)) {
       cluster.startProcesses(1);
+      // A node records its peers' count while it starts, and exits if that start then fails.
+      cluster.waitUntil(polled -> polled.nodes().size() == 2);
       cluster.getStore().claim(0, 0, 1);
       waitUntilCommitsAreRecorded(cluster, 1, PRIMARY);
       cluster.sendSignal(1, "STOP");
