@@ -39,7 +39,8 @@ An unmodified client's horizon may lag by 150 ms, and the namenode's by as much 
 
 **The replay cannot be closed without holding each read for the namenode's own query.** A namenode whose clocks stood still is in the state of the pause's first instant. The same bytes, sent at that instant
 with a valid token, must be answered, so they are answered after the pause too. Replies encrypted with a key from the client's query fail for the same reason: the client can fetch any key that this state accepts
-before its token expires, and a key that depends on the reply makes the query serial. The client thus gains only answers that it could have had before the pause. [guarantees.md](../docs/guarantees.md#paused-machines) states that.
+before its token expires, and a key that depends on the reply makes the query serial. The client thus gains only answers that it could have had before the pause. [guarantees.md](../docs/guarantees.md#paused-machines) states that, and `readThatReplaysAHorizonFromBeforeAPauseWaitsForAConfirmation` is the expected failure.
+A nonce of the namenode in each horizon, or a limit on a horizon's reuse, does not help either: the client fetches unused ones before the pause.
 
 ## The commit as the witness
 

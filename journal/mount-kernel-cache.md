@@ -22,11 +22,46 @@ With a sleep of 100 ms injected before the write, three of three such replies we
 What remains is the caller's side: it starts the timeout when it next runs. It is in the kernel then, so only the scheduler delays it. Timeouts end 60 ms early for that.
 The guess that this suffices was wrong: a process at idle priority beside two busy loops applied a reply a second late, and others then read a replaced file, in 2 of 11 rounds. So a running mount no longer relies on it:
 
-- It invalidates attributes just before their last deadline, which also voids an unapplied reply.
+- It invalidates attributes just before their deadline, which also voids an unapplied reply, unless the caller's next request came within 50 ms.
 - The caller's next request bounds the start of a name's timeout. If that is late or missing at the deadline, the name is guarded (below) until it is expired, and unhashed if it turns out wrong. The thread's exit, or a minute, ends the wait for that request.
   It is looked up for the walking user and for the one who was given it: with only the first, a `stat` by a user without search permission broke `getcwd` below the directory.
 
-The margin remains the only protection if the mount itself does not run.
+### A late caller on a stopped mount
+
+Those checks need a running mount. With a caller that a real-time loop kept from its CPU, a stopped or killed mount gave a stale mode in 3 of 3 rounds. The first guess was that FUSE allows no fix, because only a process can write a notification.
+But a thread stops only when it leaves the kernel, and one `io_submit` runs all its control blocks, even after a signal has interrupted one of them.
+
+| Option | Verdict |
+|---|---|
+| A longer margin | No wait for a CPU is bounded. |
+| A watchdog process | A cgroup freezes both. |
+| Timeouts only in replies to a real-time thread of the mount | It doubles the requests, and containers forbid that priority. |
+| A thread that waits in `io_submit`, with a blocking read before 1,022 notifications | Chosen (`StopWatchdog`). SIGSTOP and both freezers interrupt the read. |
+
+The kernel reads each block when it reaches it, so the mount fills the slots while the thread waits. A slot holds an inode, or a name's directory, from the grant until the reply is known to be punctual or is invalidated.
+Without a free slot, or while the thread is outside the kernel, a reply has no timeout. A timerfd in place of the read would also cover pauses of the collector, but AIO can read one only since Linux 6.10.
+After the stop, a `GETATTR` of the directory can overtake the timer, so it looks for late names itself.
+
+It was meant to cover SIGKILL too, and passed that test at first, because the reply had no timeout. With one, 5 of 8 rounds were stale. On Linux 7.3, a C program shows that `io_submit` runs no further block after a fatal signal.
+A second process could notice the death, but a container's or a service's kill ends both, and the JVM cannot pass it the device. It would also keep the dead mount's callers waiting.
+
+A stopped mount has one case left: attributes that are used without a path walk or an `OPEN`, which means an `O_PATH` descriptor or a working directory. No slot covers them if the late reply creates the inode, or is a listing.
+
+| Option | Verdict |
+|---|---|
+| No attribute timeout in a lookup or a listing | Each first `stat` would cost two requests instead of one, and `ls -l` one per file instead of none. |
+| A slot for each listed file | 200 for each running listing. Slots count against `fs.aio-max-nr`, which all mounts of a machine share. It does not help a new inode. |
+| Evicting another inode at the stop, which makes Linux 6.13 distrust new ones | Without a lock that takes `FUSE_NOTIFY_PRUNE` of Linux 6.18, and a spare inode at all times. It does not help a listed one that is held. |
+| Reading each caller's system call, to find `O_PATH` | A read of `/proc` in every lookup, which first waits until the caller sleeps. It does not help a listing. |
+
+### A late lister
+
+A lister holds its directory's lock, so a name that has become wrong cannot be dropped, and its guard holds up the paths through the directory. That wait first ended after 0.5 s with `ESTALE`, in case the waiter held the lock itself.
+The kernel's repetition then failed too, and programs saw the error for unrelated files.
+
+The lock's holder needs only the expiry of the name, which is unknown if the lister sends no further request. A waiter now reads that from `/proc`: a lister that sleeps in another system call has stored its names, and so has the caller of a lookup that sleeps interruptibly.
+A lister that only computes is given the minute. One `ESTALE` for each thread would end that wait sooner, but `fstat` is not repeated, and other calls may have spent their repetition.
+An invalid last entry makes the kernel send a `FORGET` exactly when it has stored a listing, but costs each listing two more requests.
 
 ## A name cannot be expired while its directory is locked
 
@@ -98,3 +133,5 @@ since a directory that is not granted would gain nothing.
 
 With the guard removed, four cases of `cached_names.py` fail: the mount's own removal, the new name of a renamed entry, a recursive delete and a squashed root.
 The first needs a remover that wakes late, so it runs at idle priority beside a busy loop.
+
+`late_callers.py` stalls a listing with userfaultfd, and starves a `stat` with a real-time loop. Its tests of attributes and of another name failed before the two changes above.

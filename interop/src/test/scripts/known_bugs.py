@@ -11,14 +11,15 @@ import signal
 import subprocess
 import time
 
+from late_callers import LateCallerFixture
 from mount_appends import IOCB_CMD_PREAD, MEBIBYTE, RWF_NOAPPEND, open_cached_appender, submit_transfers
 from mount_fixture import ADA, ROOT, run_as, run_tests
 from mount_page_cache import PAGE_BYTES, disable_readahead, get_address, map_shared, repeat_in_background
-from special_mounts import CONFIG, ThirdMountTest
+from special_mounts import CONFIG
 from unusual_calls import StalledAppendTest, StalledWrite
 
 
-class KnownBugTest(ThirdMountTest, StalledAppendTest):
+class KnownBugTest(LateCallerFixture, StalledAppendTest):
     def test_mapped_store_of_cached_value(self):
         descriptor = self.open_file(self.start_mount("--set=client.cache.mode=off") / "f", os.O_RDWR)
         other = self.open_file(self.second / "f", os.O_RDWR)
@@ -165,6 +166,24 @@ class KnownBugTest(ThirdMountTest, StalledAppendTest):
         (directory / "task").rename(directory / "old/done")
         contender = self.open_file(directory / "old/done", os.O_RDONLY)
         self.assert_errno(errno.EAGAIN, fcntl.flock, contender, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+    def test_late_path_descriptor_on_stopped_mount(self):
+        """The late lister stores the attributes of the held file, which no path walk precedes."""
+        directory = self.start_leased_mount()
+        descriptor = self.open_file(directory / "f", os.O_PATH)
+        with self.stall_listing(directory):
+            self.stop_mount()
+            self.file.chmod(0o600)
+        self.assertEqual(self.call_on_stopped_mount(lambda: os.fstat(descriptor)).st_mode & 0o777, 0o600)
+
+    def test_late_attributes_on_killed_mount(self):
+        directory = self.start_leased_mount()
+        descriptor = self.open_file(directory / "f", os.O_PATH)
+        with self.starve_stat(descriptor, directory):
+            self.mount.kill()
+            self.mount.wait()
+            self.file.chmod(0o600)
+        self.assert_errno(errno.ENOTCONN, os.fstat, descriptor)
 
     def test_offset_after_append(self):
         for descriptor in self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND):

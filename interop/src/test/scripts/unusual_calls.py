@@ -41,9 +41,9 @@ void _start(void) {
 
 
 class StalledWrite(contextlib.AbstractContextManager):
-    """A write of the letter x, which waits in the kernel for each page of its buffer."""
+    """A write of the letter x, or another transfer, which waits in the kernel for each page of its buffer."""
 
-    def __init__(self, descriptor, start_index, end_index):
+    def __init__(self, descriptor, start_index, end_index, transfer=os.write):
         self.faults = libc.syscall(USERFAULTFD, os.O_CLOEXEC | os.O_NONBLOCK)
         if self.faults < 0:
             raise unittest.SkipTest("the kernel refuses userfaultfd")
@@ -52,7 +52,7 @@ class StalledWrite(contextlib.AbstractContextManager):
         length = end_index + -end_index % PAGE_BYTES
         fcntl.ioctl(self.faults, UFFDIO_REGISTER, struct.pack("3Q8x", get_address(self.buffer), length, 1))
         self.threads = concurrent.futures.ThreadPoolExecutor()
-        self.byte_count = self.threads.submit(os.write, descriptor, memoryview(self.buffer)[start_index:])
+        self.byte_count = self.threads.submit(transfer, descriptor, memoryview(self.buffer)[start_index:])
 
     def __exit__(self, *exception):
         os.close(self.faults)

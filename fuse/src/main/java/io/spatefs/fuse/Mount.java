@@ -25,6 +25,7 @@ import io.spatefs.fuse.io.ReadCallbacks;
 import io.spatefs.fuse.io.WriteCallbacks;
 import io.spatefs.fuse.kernel.Kernel;
 import io.spatefs.fuse.libfuse.Callback;
+import io.spatefs.fuse.libfuse.CallingThread;
 import io.spatefs.fuse.libfuse.ProcessHandles;
 import io.spatefs.fuse.libfuse.RequestObserver;
 import io.spatefs.fuse.lock.LockCallbacks;
@@ -82,7 +83,8 @@ final class Mount {
   private final HandleRefresher handleRefresher;
   private final InodePruner pruner;
   private final KernelCache kernelCache;
-  private final AppliedReplies appliedReplies = new AppliedReplies();
+  private final AppliedReplies appliedReplies =
+      new AppliedReplies(System::nanoTime, CallingThread::hasAppliedReply);
   private final ScheduledExecutorService cacheExecutor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("spate-kernel-cache").factory());
@@ -137,7 +139,14 @@ final class Mount {
     KernelNames kernelNames =
         new KernelNames(kernel, appliedReplies, deadlineTimer, System::nanoTime);
     kernelCache =
-        new KernelCache(kernel, identities, inodes, kernelNames, deadlineTimer, System::nanoTime);
+        new KernelCache(
+            kernel,
+            identities,
+            inodes,
+            kernelNames,
+            appliedReplies,
+            deadlineTimer,
+            System::nanoTime);
     contents.getClient().getCache().addListener(kernelCache);
     Removals removals = new Removals();
     MetadataReader metadata =
@@ -241,7 +250,7 @@ final class Mount {
     lockSessions.startRenewals();
     handleRefresher.start();
     pruner.start();
-    kernelCache.start(cacheExecutor, appliedReplies);
+    kernelCache.start(cacheExecutor);
   }
 
   /**

@@ -58,6 +58,15 @@ class MountKnownBugIT extends MountFixture {
     runKnownBug(testName);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"late_path_descriptor_on_stopped_mount", "late_attributes_on_killed_mount"})
+  @ExpectedFailure(value = "the kernel starts a timeout when its caller next runs", racy = true)
+  void expiresLateAttributes(String testName) throws IOException {
+    assumeTrue(IS_ROOT, "only root can stall a system call with userfaultfd");
+    runKnownBug(testName);
+  }
+
   @Test
   @ExpectedFailure(value = "a thread waits uninterruptibly for its own mount", racy = true)
   void exitsWhenKilled() throws IOException {

@@ -10,14 +10,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
- * Detects that the kernel has applied a reply. The caller does that when it next runs, and the only
- * sign of it is the caller's next request.
+ * Detects that the kernel has applied a reply. The caller does that when it next runs, and the
+ * usual sign of it is the caller's next request.
  */
 public final class AppliedReplies implements RequestObserver {
   /** A thread that has sent no request for this long is idle, and not waiting for a CPU. */
   static final long TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** A timeout that starts within this time of its grant ends by its deadline. */
+  static final long MARGIN_NANOS = 50_000_000;
+
+  /** It exceeds every lease, so a reply that is written this late has no timeout. */
+  static final long MAX_LEASE_NANOS = 500_000_000;
 
   /** A thread does not wait for these, so they can overtake its earlier replies. */
   private static final Set<Member> BACKGROUND_MEMBERS =
@@ -29,33 +37,65 @@ public final class AppliedReplies implements RequestObserver {
           Member.FORGET,
           Member.RETRIEVE_REPLY);
 
-  private final Map<Integer, CompletableFuture<Void>> pendingByThreadId = new ConcurrentHashMap<>();
+  private final LongSupplier clockNanos;
+  private final ThreadProbe probe;
+  private final Map<Integer, PendingReply> pendingByThreadId = new ConcurrentHashMap<>();
+
+  public interface ThreadProbe {
+    /** Returns false if {@code thread} may have yet to apply a reply, which is a listing or not. */
+    boolean hasAppliedReply(CallingThread thread, boolean listing);
+  }
+
+  private record PendingReply(
+      CallingThread thread, boolean listing, long startNanos, CompletableFuture<Void> applied) {}
+
+  public AppliedReplies(LongSupplier clockNanos, ThreadProbe probe) {
+    this.clockNanos = clockNanos;
+    this.probe = probe;
+  }
 
   /** Must precede the reply to {@code thread}, whose id is not 0. */
-  CompletableFuture<Void> trackReply(CallingThread thread) {
+  CompletableFuture<Void> trackReply(CallingThread thread, boolean listing) {
     return pendingByThreadId.computeIfAbsent(
-        thread.id(),
-        _ ->
-            new CompletableFuture<Void>()
-                .completeOnTimeout(null, TIMEOUT_NANOS, TimeUnit.NANOSECONDS));
+            thread.id(),
+            _ ->
+                new PendingReply(
+                    thread, listing, clockNanos.getAsLong(), new CompletableFuture<>()))
+        .applied;
   }
 
   /** Ends the tracking of threads that have exited, and of replies that have timed out. */
   void removeEndedThreads(LongPredicate isRunning) {
-    pendingByThreadId.forEach(
-        (id, applied) -> {
-          if ((applied.isDone() || !isRunning.test(id)) && pendingByThreadId.remove(id, applied)) {
-            applied.complete(null);
-          }
-        });
+    completeReplies(
+        reply -> getAgeNanos(reply) >= TIMEOUT_NANOS || !isRunning.test(reply.thread.id()));
+  }
+
+  /** Finds the threads that have applied a reply and sent no request. This can block. */
+  void probeThreads() {
+    completeReplies(
+        reply ->
+            getAgeNanos(reply) >= MAX_LEASE_NANOS
+                && probe.hasAppliedReply(reply.thread, reply.listing));
   }
 
   @Override
   public void observeRequest(CallingThread thread, Member member, long nodeId) {
-    CompletableFuture<Void> applied = pendingByThreadId.get(thread.id());
-    if (applied != null && !BACKGROUND_MEMBERS.contains(member)) {
-      pendingByThreadId.remove(thread.id(), applied);
-      applied.complete(null);
+    PendingReply reply = pendingByThreadId.get(thread.id());
+    if (reply != null && !BACKGROUND_MEMBERS.contains(member)) {
+      completeReply(reply);
     }
+  }
+
+  private long getAgeNanos(PendingReply reply) {
+    return clockNanos.getAsLong() - reply.startNanos;
+  }
+
+  private void completeReplies(Predicate<PendingReply> isApplied) {
+    pendingByThreadId.values().stream().filter(isApplied).forEach(this::completeReply);
+  }
+
+  private void completeReply(PendingReply reply) {
+    pendingByThreadId.remove(reply.thread.id(), reply);
+    reply.applied.complete(null);
   }
 }

@@ -9,12 +9,12 @@ import io.spatefs.fuse.inode.Inode;
 import io.spatefs.fuse.inode.InodeTable;
 import io.spatefs.fuse.kernel.Kernel;
 import io.spatefs.fuse.libfuse.CallingThread;
-import io.spatefs.fuse.libfuse.ErrnoException;
 import io.spatefs.fuse.libfuse.MetadataReply;
 import io.spatefs.fuse.process.Processes;
 import io.spatefs.protocol.wire.ClientRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -47,27 +47,18 @@ public final class KernelCache implements CacheListener {
   private final Identities identities;
   private final InodeTable inodes;
   private final KernelNames names;
+  private final AppliedReplies replies;
   private final DeadlineTimer timer;
   private final LongSupplier clockNanos;
   private final AtomicLong lastDeadlineNanos;
   private volatile boolean stopped;
-
-  /** An invalidation also voids a reply that its caller has yet to apply. */
-  private record AttributeCheck(KernelCache cache, Inode inode) implements Runnable {
-    @Override
-    public void run() {
-      if (inode.cacheState.attributeDeadlineNanos.get() - cache.clockNanos.getAsLong()
-          <= DeadlineTimer.LEAD_NANOS) {
-        var _ = cache.invalidateAttributes(inode);
-      }
-    }
-  }
 
   public KernelCache(
       Kernel kernel,
       Identities identities,
       InodeTable inodes,
       KernelNames names,
+      AppliedReplies replies,
       DeadlineTimer timer,
       LongSupplier clockNanos) {
     this.timer = timer;
@@ -75,11 +66,12 @@ public final class KernelCache implements CacheListener {
     this.identities = identities;
     this.inodes = inodes;
     this.names = names;
+    this.replies = replies;
     this.clockNanos = clockNanos;
     lastDeadlineNanos = new AtomicLong(clockNanos.getAsLong());
   }
 
-  public void start(ScheduledExecutorService executor, AppliedReplies replies) {
+  public void start(ScheduledExecutorService executor) {
     var _ =
         executor.scheduleWithFixedDelay(
             () -> {
@@ -99,19 +91,14 @@ public final class KernelCache implements CacheListener {
   }
 
   /** Returns the deadline of the attributes of {@code inode}, which {@code answer} describes. */
-  public OptionalLong grantAttributes(Inode inode, Supplier<Export> answer) {
-    if (!isCacheable(inode) || (inode.isDirectory() && needsRequestPerWalk(inode))) {
-      return OptionalLong.empty();
-    }
-    try (Export export = answer.get()) {
-      if (!tryUseLease(export)) {
-        return OptionalLong.empty();
-      }
-      inode.cacheState.attributeDeadlineNanos.accumulateAndGet(
-          export.getDeadlineNanos(), KernelCache::selectLater);
-      timer.scheduleCheck(export.getDeadlineNanos(), new AttributeCheck(this, inode));
-      return OptionalLong.of(export.getDeadlineNanos());
-    }
+  public OptionalLong grantAttributes(CallingThread thread, Inode inode, Supplier<Export> answer) {
+    return grantAttributes(thread, inode, /* listed= */ false, answer);
+  }
+
+  /** Like {@link #grantAttributes}, for a file whose name {@link #grantListedName} has granted. */
+  public OptionalLong grantListedAttributes(
+      CallingThread thread, Inode inode, Supplier<Export> answer) {
+    return grantAttributes(thread, inode, /* listed= */ true, answer);
   }
 
   /**
@@ -147,7 +134,7 @@ public final class KernelCache implements CacheListener {
    * Precedes a reply with the current attributes of {@code directory}, with which a path walk
    * continues.
    */
-  public void dropUnreachableNames(Inode directory, long nodeId) throws ErrnoException {
+  public void dropUnreachableNames(Inode directory, long nodeId) {
     if (hasUnreachableNames(directory, nodeId)) {
       names.dropNames(nodeId);
     }
@@ -164,6 +151,58 @@ public final class KernelCache implements CacheListener {
     }
     results.add(names.revokeNames(keys, mutation != null));
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private OptionalLong grantAttributes(
+      CallingThread thread, Inode inode, boolean listed, Supplier<Export> answer) {
+    if (!isCacheable(inode) || (inode.isDirectory() && needsRequestPerWalk(inode))) {
+      return OptionalLong.empty();
+    }
+    try (Export export = answer.get()) {
+      if (!tryUseLease(export)) {
+        return OptionalLong.empty();
+      }
+      // The watch of a listing's directory covers the paths to its files.
+      Optional<Runnable> endWatch =
+          listed ? Optional.of(() -> {}) : kernel.invalidateOnStop(inode.getId());
+      if (endWatch.isEmpty()) {
+        return OptionalLong.empty();
+      }
+      long deadlineNanos = export.getDeadlineNanos();
+      inode.cacheState.attributeDeadlineNanos.accumulateAndGet(
+          deadlineNanos, KernelCache::selectLater);
+      var _ = enforceDeadline(thread, inode, listed, deadlineNanos).thenRun(endWatch.get());
+      return OptionalLong.of(deadlineNanos);
+    }
+  }
+
+  /**
+   * The result completes when the timeout in the reply to {@code thread} cannot outlast {@code
+   * deadlineNanos}: it has started in time, or an invalidation has voided the reply.
+   */
+  private CompletableFuture<Void> enforceDeadline(
+      CallingThread thread, Inode inode, boolean listed, long deadlineNanos) {
+    CompletableFuture<Void> enforced = new CompletableFuture<>();
+    long grantNanos = clockNanos.getAsLong();
+    if (thread.id() != 0) {
+      var _ =
+          replies
+              .trackReply(thread, listed)
+              .thenRun(
+                  () -> {
+                    if (clockNanos.getAsLong() - grantNanos <= AppliedReplies.MARGIN_NANOS) {
+                      enforced.complete(null);
+                    }
+                  });
+    }
+    timer.scheduleCheck(
+        deadlineNanos,
+        () -> {
+          if (!enforced.isDone()) {
+            var _ = invalidateAttributes(inode).thenRun(() -> enforced.complete(null));
+          }
+        });
+    return enforced;
   }
 
   /** An inode that the kernel lacks is either about to be forgotten, or in an unapplied reply. */

@@ -6,14 +6,13 @@ import io.spatefs.client.cache.Invalidation;
 import io.spatefs.fuse.kernel.Kernel;
 import io.spatefs.fuse.kernel.LockBarrier;
 import io.spatefs.fuse.libfuse.CallingThread;
-import io.spatefs.fuse.libfuse.Errno;
-import io.spatefs.fuse.libfuse.ErrnoException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -36,12 +35,6 @@ public final class KernelNames {
 
   /** A record outlives its deadline, so that a renewal finds it. */
   static final long RETENTION_NANOS = 1_000_000_000;
-
-  /** A timeout is at least this much shorter than its lease, after the rounding to ticks. */
-  private static final long TIMEOUT_MARGIN_NANOS = 50_000_000;
-
-  /** It exceeds every timeout. */
-  static final long MAX_WAIT_NANOS = 500_000_000;
 
   static final int MAX_NAME_COUNT = 250_000;
 
@@ -68,6 +61,11 @@ public final class KernelNames {
   private static final class Directory {
     final ListMultimap<String, CachedName> names = ArrayListMultimap.create(4, 1);
     final Set<CachedName> guardedNames = new LinkedHashSet<>();
+
+    /** The names that may outlive their deadlines. While it has any, the directory is watched. */
+    final Set<CachedName> unconfirmedNames = new HashSet<>();
+
+    Runnable endWatch = () -> {};
     int changeCount;
 
     /** Before this time, no name is cached. */
@@ -116,23 +114,47 @@ public final class KernelNames {
         return false;
       }
     }
-    CompletableFuture<Void> tracked = replies.trackReply(thread);
+    if (directory.unconfirmedNames.isEmpty()) {
+      Optional<Runnable> endWatch = kernel.invalidateOnStop(parentId);
+      if (endWatch.isEmpty()) {
+        return false;
+      }
+      directory.endWatch = endWatch.get();
+    }
+    CompletableFuture<Void> tracked = replies.trackReply(thread, listed);
     CompletableFuture<Void> applied = listed ? CompletableFuture.completedFuture(null) : tracked;
     CompletableFuture<Long> expiryNanos =
         tracked.thenApply(
-            _ -> clockNanos.getAsLong() + (deadlineNanos - nowNanos) - TIMEOUT_MARGIN_NANOS);
+            _ -> clockNanos.getAsLong() + (deadlineNanos - nowNanos) - AppliedReplies.MARGIN_NANOS);
     timer.scheduleCheck(deadlineNanos, new LateNameCheck(this, parentId));
+    CachedName cached =
+        renewed == null
+            ? new CachedName(
+                parentId, name, entryId, isDirectory, deadlineNanos, applied, expiryNanos, thread)
+            : renewed;
     if (renewed == null) {
-      addName(
-          new CachedName(
-              parentId, name, entryId, isDirectory, deadlineNanos, applied, expiryNanos, thread));
+      addName(cached);
     } else {
       renewed.deadlineNanos += Math.max(0, deadlineNanos - renewed.deadlineNanos);
       renewed.recipient = thread;
       renewed.applied = CompletableFuture.allOf(renewed.applied, applied);
       renewed.expiryNanos = renewed.expiryNanos.thenCombine(expiryNanos, KernelCache::selectLater);
     }
+    directory.unconfirmedNames.add(cached);
+    var _ = cached.expiryNanos.thenRun(() -> confirmIfPunctual(directory, cached));
     return true;
+  }
+
+  private synchronized void confirmIfPunctual(Directory directory, CachedName name) {
+    if (!name.mayOutliveDeadline()) {
+      removeUnconfirmedName(directory, name);
+    }
+  }
+
+  private static void removeUnconfirmedName(Directory directory, CachedName name) {
+    if (directory.unconfirmedNames.remove(name) && directory.unconfirmedNames.isEmpty()) {
+      directory.endWatch.run();
+    }
   }
 
   /**
@@ -202,11 +224,8 @@ public final class KernelNames {
 
   /**
    * Returns when each guarded name in the directory {@code nodeId} is current, dropped or expired.
-   *
-   * @throws ErrnoException {@code ESTALE} if a wrong name that has no known expiry is not dropped
-   *     in time. That frees the directory's lock, if the caller holds it.
    */
-  public void verifyNames(long nodeId, NameSource source) throws ErrnoException {
+  public void verifyNames(long nodeId, NameSource source) {
     List<CachedName> guarded = listGuardedNames(nodeId);
     if (guarded.isEmpty()) {
       return;
@@ -229,14 +248,15 @@ public final class KernelNames {
         // No reply restores an unhashed name. The next lookup would unhash a wrong one too.
         var _ = kernel.invalidateEntry(nodeId, name.name).thenRun(() -> removeName(name));
       }
-      if (!tryAwait(name.dropped, name)) {
-        throw new ErrnoException(Errno.ESTALE);
+      while (!tryAwait(name.dropped, name)) {
+        // If the caller holds the lock, only the expiry ends the wait.
+        replies.probeThreads();
       }
     }
   }
 
   /** Returns when all names in the directory {@code nodeId} are dropped or have expired. */
-  void dropNames(long nodeId) throws ErrnoException {
+  void dropNames(long nodeId) {
     synchronized (this) {
       guardNames(List.copyOf(getDirectory(nodeId).names.values()));
     }
@@ -279,7 +299,8 @@ public final class KernelNames {
       synchronized (KernelNames.this) {
         for (CachedName name : removedNames) {
           if (thread.id() != 0) {
-            var _ = replies.trackReply(thread).thenRun(() -> removeName(name));
+            var _ =
+                replies.trackReply(thread, /* listing= */ false).thenRun(() -> removeName(name));
           }
           // Only the rename of a directory within its parent does not lock the entry.
           name.lockedByChange = !(name.directory && withinDirectory);
@@ -329,10 +350,16 @@ public final class KernelNames {
 
   /** Takes over the names whose leases end, if their timeouts may not. */
   private synchronized void guardLateNames(long nodeId) {
+    Directory directory = directoriesByNodeId.get(nodeId);
+    if (directory == null || directory.unconfirmedNames.isEmpty()) {
+      return;
+    }
     long endNanos = clockNanos.getAsLong() + DeadlineTimer.LEAD_NANOS;
     List<CachedName> late =
-        getDirectory(nodeId).names.values().stream()
-            .filter(name -> name.deadlineNanos - endNanos <= 0 && name.mayOutliveDeadline())
+        directory.unconfirmedNames.stream()
+            .filter(
+                name ->
+                    name.deadlineNanos - endNanos <= 0 && !directory.guardedNames.contains(name))
             .toList();
     guardNames(late);
     startNotifications(late);
@@ -403,6 +430,8 @@ public final class KernelNames {
   }
 
   private synchronized List<CachedName> listGuardedNames(long nodeId) {
+    // After a stop of this process, a request can overtake the timer.
+    guardLateNames(nodeId);
     Directory directory = directoriesByNodeId.get(nodeId);
     if (directory == null || directory.guardedNames.isEmpty()) {
       return List.of();
@@ -427,6 +456,7 @@ public final class KernelNames {
     Directory directory = directoriesByNodeId.get(name.parentNodeId);
     if (directory != null && directory.names.remove(name.name, name)) {
       directory.guardedNames.remove(name);
+      removeUnconfirmedName(directory, name);
       nameCount--;
     }
     name.dropped.complete(null);
@@ -444,7 +474,9 @@ public final class KernelNames {
   private boolean tryAwait(CompletableFuture<?> future, CachedName name) {
     if (!future.isDone()) {
       long timeoutNanos =
-          name.mayOutliveDeadline() ? MAX_WAIT_NANOS : name.deadlineNanos - clockNanos.getAsLong();
+          name.mayOutliveDeadline()
+              ? AppliedReplies.MAX_LEASE_NANOS
+              : name.deadlineNanos - clockNanos.getAsLong();
       future.copy().completeOnTimeout(null, timeoutNanos, TimeUnit.NANOSECONDS).join();
     }
     return future.isDone() || hasExpired(name);

@@ -4,6 +4,7 @@ import io.spatefs.fuse.libfuse.KernelBehavior;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The notifications and queries that the mount sends to the kernel. Unit tests use a fake. */
@@ -41,6 +42,12 @@ public interface Kernel {
    * Returns false if it lacks the node.
    */
   boolean invalidateAttributes(long nodeId);
+
+  /**
+   * Invalidates the attributes if this process is stopped or frozen before the result has run,
+   * which it may do only once. The result is empty if that cannot be ensured.
+   */
+  Optional<Runnable> invalidateOnStop(long nodeId);
 
   /** Drops an entry, after waiting for the parent's lock. Its holders see it as deleted. */
   CompletableFuture<Void> invalidateEntry(long parentId, String name);

@@ -7,6 +7,7 @@ import io.spatefs.fuse.libfuse.KernelBehavior;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,11 @@ public final class SessionKernel implements Kernel {
   @Override
   public boolean invalidateAttributes(long nodeId) {
     return getSession().invalidateAttributes(nodeId);
+  }
+
+  @Override
+  public Optional<Runnable> invalidateOnStop(long nodeId) {
+    return getSession().invalidateOnStop(nodeId);
   }
 
   @Override

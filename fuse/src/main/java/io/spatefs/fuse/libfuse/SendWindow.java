@@ -8,6 +8,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,10 +25,6 @@ final class SendWindow {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SendWindow.class);
 
-  private static final long SYS_IO_SETUP = 206;
-  private static final long SYS_IO_GETEVENTS = 208;
-  private static final long SYS_IO_SUBMIT = 209;
-  private static final long IOCB_CMD_POLL = 5;
   private static final long POLLIN = 1;
   private static final int CLOCK_MONOTONIC = 1;
   private static final int TFD_TIMER_ABSTIME = 1;
@@ -36,11 +33,6 @@ final class SendWindow {
   /** The errors of FUSE replies are negative. */
   private static final long INVALID_ERROR = 1;
 
-  // struct aio_ring, which is followed by its struct io_event slots.
-  private static final int RING_TAIL_OFFSET = 12;
-  private static final int RING_HEADER_SIZE = 32;
-  private static final long EVENT_SIZE = 32;
-
   private static final LibC LIBC =
       NativeLibrary.bindFunctions(LibC.class, Linker.nativeLinker().defaultLookup());
 
@@ -48,8 +40,6 @@ final class SendWindow {
     int timerfdCreate(int clock, int flags);
 
     int timerfdSettime(int timer, int flags, MemorySegment value, MemorySegment oldValue);
-
-    long syscall(long number, long first, long second, long third, long fourth, long fifth);
   }
 
   interface Sender {
@@ -58,7 +48,7 @@ final class SendWindow {
   }
 
   private final int timer = LIBC.timerfdCreate(CLOCK_MONOTONIC, 0);
-  private final MemorySegment ring;
+  private final @Nullable AioContext context = AioContext.create(1).orElse(null);
 
   /** Senders hold the read lock, so that their guard's slot is not reused. */
   private final StampedLock lock = new StampedLock();
@@ -67,11 +57,6 @@ final class SendWindow {
   private long endNanos;
 
   SendWindow() {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment context = arena.allocate(ADDRESS);
-      LIBC.syscall(SYS_IO_SETUP, 1, context.address(), 0, 0, 0);
-      ring = context.get(ADDRESS, 0).reinterpret(Integer.MAX_VALUE);
-    }
     startWindow();
     if (guard.address() == 0) {
       LOGGER.warn("io_setup or io_submit failed, so the kernel caches no names or attributes");
@@ -102,31 +87,27 @@ final class SendWindow {
   }
 
   private void startWindow() {
-    if (ring.address() == 0 || isOpen()) {
+    if (context == null || isOpen()) {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
-      long event = arena.allocate(EVENT_SIZE).address();
-      if (guard.address() != 0
-          && LIBC.syscall(SYS_IO_GETEVENTS, ring.address(), 1, 1, event, 0) != 1) {
+      if (guard.address() != 0 && !context.removeEvents(1)) {
         return;
       }
       guard = MemorySegment.NULL;
-      MemorySegment next =
-          ring.asSlice(
-              RING_HEADER_SIZE + ring.get(JAVA_INT, RING_TAIL_OFFSET) * EVENT_SIZE, Integer.BYTES);
+      MemorySegment next = context.getNextEvent();
       next.set(JAVA_INT, 0, 0);
       endNanos = System.nanoTime() + DURATION_NANOS;
       MemorySegment expiry =
           arena.allocateFrom(
               JAVA_LONG, 0, 0, endNanos / NANOS_PER_SECOND, endNanos % NANOS_PER_SECOND);
-      // struct iocb. Its first field becomes the first field of the event.
       MemorySegment poll =
           arena.allocateFrom(
-              JAVA_LONG, INVALID_ERROR, 0, IOCB_CMD_POLL | (long) timer << 32, POLLIN, 0, 0, 0, 0);
-      long polls = arena.allocateFrom(ADDRESS, poll).address();
+              JAVA_LONG,
+              AioContext.encodeControlBlock(
+                  INVALID_ERROR, AioContext.IOCB_CMD_POLL, timer, POLLIN, 0));
       if (LIBC.timerfdSettime(timer, TFD_TIMER_ABSTIME, expiry, MemorySegment.NULL) == 0
-          && LIBC.syscall(SYS_IO_SUBMIT, ring.address(), 1, polls, 0, 0) == 1) {
+          && context.submit(arena.allocateFrom(ADDRESS, poll)) == 1) {
         guard = next;
       }
     }

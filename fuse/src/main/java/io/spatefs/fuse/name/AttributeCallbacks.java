@@ -117,7 +117,7 @@ public record AttributeCallbacks(
                 current.stat(),
                 answer == null
                     ? OptionalLong.empty()
-                    : kernelCache.grantAttributes(inode, answer::export)));
+                    : kernelCache.grantAttributes(request.getThread(), inode, answer::export)));
   }
 
   @Callback(Member.SETATTR)
@@ -220,7 +220,7 @@ public record AttributeCallbacks(
       case WRITE, IO_SUBMIT -> true;
       case FTRUNCATE -> false;
       // The kernel checks privileges before ftruncate(2), and before any write but a direct one.
-      case OTHER, UNKNOWN ->
+      case GETDENTS, OTHER, UNKNOWN ->
           kernelSize
               && (writer.directIo
                   ? !thread.equals(writer.inode.writes.privilegeChecker)

@@ -159,7 +159,7 @@ public record EntryReplies(
     OptionalLong attributeDeadline =
         attributes == null || nameDeadline.isPresent()
             ? OptionalLong.empty()
-            : kernelCache.grantAttributes(inode, attributes::export);
+            : kernelCache.grantAttributes(request.getThread(), inode, attributes::export);
     return request.createReply().addEntry(nodeId, current.stat(), nameDeadline, attributeDeadline);
   }
 }

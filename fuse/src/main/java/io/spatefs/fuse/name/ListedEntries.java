@@ -61,7 +61,10 @@ public record ListedEntries(
               directoryNodes.removeName(new KernelName(directory.getId(), entry.name()));
               Stat stat = entryReplies.prepareStat(inode);
               reply.addEntry(
-                  inode.getId(), stat, nameDeadline, kernelCache.grantAttributes(inode, export));
+                  inode.getId(),
+                  stat,
+                  nameDeadline,
+                  kernelCache.grantListedAttributes(thread, inode, export));
               return true;
             });
   }

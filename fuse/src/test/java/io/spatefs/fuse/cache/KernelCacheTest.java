@@ -10,6 +10,7 @@ import io.spatefs.fuse.inode.DirectoryNodes;
 import io.spatefs.fuse.inode.Inode;
 import io.spatefs.fuse.inode.InodeTable;
 import io.spatefs.fuse.kernel.FakeKernel;
+import io.spatefs.fuse.libfuse.Callback.Member;
 import io.spatefs.fuse.libfuse.CallingThread;
 import io.spatefs.fuse.libfuse.MetadataReply;
 import io.spatefs.protocol.RecordKeys;
@@ -40,8 +41,8 @@ class KernelCacheTest {
       new DeadlineTimer(
           Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory()),
           clockNanos::get);
-  private final KernelNames names =
-      new KernelNames(kernel, new AppliedReplies(), timer, clockNanos::get);
+  private final AppliedReplies replies = new AppliedReplies(clockNanos::get, (_, _) -> false);
+  private final KernelNames names = new KernelNames(kernel, replies, timer, clockNanos::get);
   private final InodeTable inodes =
       new InodeTable(
           createSnapshot(RecordKeys.ROOT_ID, EntryType.DIRECTORY, 0755), new DirectoryNodes());
@@ -71,35 +72,67 @@ class KernelCacheTest {
 
   @Test
   void attributesExpireWithLease() {
-    assertThat(cache.grantAttributes(file, this::export)).hasValue(clockNanos.get() + LEASE_NANOS);
-    assertThat(cache.grantAttributes(file, () -> export(MetadataReply.MIN_REMAINING_NANOS)))
+    assertThat(cache.grantAttributes(READER, file, this::export))
+        .hasValue(clockNanos.get() + LEASE_NANOS);
+    assertThat(cache.grantAttributes(READER, file, () -> export(MetadataReply.MIN_REMAINING_NANOS)))
         .isEmpty();
   }
 
   @Test
-  void attributesAreInvalidatedBeforeTheirLastDeadline() {
-    var _ = cache.grantAttributes(file, this::export);
-    var _ = cache.grantAttributes(file, () -> export(2 * LEASE_NANOS));
-    clockNanos.addAndGet(LEASE_NANOS - 1);
+  void lateReplyIsWatchedUntilItIsInvalidatedBeforeItsDeadline() {
+    var _ = cache.grantAttributes(READER, file, this::export);
+    clockNanos.addAndGet(AppliedReplies.MARGIN_NANOS + 1);
+    replies.observeRequest(READER, Member.GETATTR, file.getId());
     timer.runChecks();
+    assertThat(kernel.watchedNodeIds).containsExactly(file.getId());
     assertThat(kernel.invalidatedNodeIds).isEmpty();
-    clockNanos.addAndGet(LEASE_NANOS);
+
+    clockNanos.addAndGet(LEASE_NANOS - AppliedReplies.MARGIN_NANOS - 2);
     timer.runChecks();
     assertThat(kernel.invalidatedNodeIds).containsExactly(file.getId());
+    assertThat(kernel.watchedNodeIds).isEmpty();
+  }
+
+  @Test
+  void punctualReplyNeedsNoWatchAndNoInvalidation() {
+    var _ = cache.grantAttributes(READER, file, this::export);
+    clockNanos.addAndGet(AppliedReplies.MARGIN_NANOS);
+    replies.observeRequest(READER, Member.GETATTR, file.getId());
+    assertThat(kernel.watchedNodeIds).isEmpty();
+    clockNanos.addAndGet(LEASE_NANOS);
+    timer.runChecks();
+    assertThat(kernel.invalidatedNodeIds).isEmpty();
+  }
+
+  @Test
+  void replyToInvisibleThreadIsAlwaysInvalidated() {
+    CallingThread invisible = new CallingThread(0, 0, 0);
+    var _ = cache.grantAttributes(invisible, file, this::export);
+    replies.observeRequest(invisible, Member.GETATTR, file.getId());
+    clockNanos.addAndGet(LEASE_NANOS - 1);
+    timer.runChecks();
+    assertThat(kernel.invalidatedNodeIds).containsExactly(file.getId());
+  }
+
+  @Test
+  void nothingIsGrantedWithoutWatch() {
+    kernel.refusesWatches = true;
+    assertThat(cache.grantAttributes(READER, file, this::export)).isEmpty();
+    assertThat(cache.grantListedName(READER, link, file.getId(), this::export)).isEmpty();
   }
 
   @Test
   void onlyCachedAttributesAreInvalidated() {
     assertThat(invalidateFile()).isDone();
     assertThat(kernel.invalidatedNodeIds).isEmpty();
-    var _ = cache.grantAttributes(file, this::export);
+    var _ = cache.grantAttributes(READER, file, this::export);
     assertThat(invalidateFile()).isDone();
     assertThat(kernel.invalidatedNodeIds).containsExactly(file.getId());
   }
 
   @Test
   void invalidationWaitsForInodeOfUnappliedReply() {
-    var _ = cache.grantAttributes(file, this::export);
+    var _ = cache.grantAttributes(READER, file, this::export);
     kernel.missingNodeIds.add(file.getId());
     CompletableFuture<?> invalidation = invalidateFile();
     assertThat(invalidation).isNotDone();
@@ -110,7 +143,7 @@ class KernelCacheTest {
 
   @Test
   void invalidationEndsWhenInodeIsForgotten() {
-    var _ = cache.grantAttributes(file, this::export);
+    var _ = cache.grantAttributes(READER, file, this::export);
     kernel.missingNodeIds.add(file.getId());
     CompletableFuture<?> invalidation = invalidateFile();
     inodes.forgetLookups(file.getId(), 1);
@@ -133,15 +166,15 @@ class KernelCacheTest {
     KernelCache privateCache =
         createCache(SECRET.issueToken("ada", List.of(), false, Duration.ofHours(1)).getPrincipal());
     assertThat(privateCache.grantListedName(READER, link, file.getId(), this::export)).isEmpty();
-    assertThat(privateCache.grantAttributes(file, this::export)).isPresent();
+    assertThat(privateCache.grantAttributes(READER, file, this::export)).isPresent();
   }
 
   @Test
   void guardedDirectoryHasNoCachedAttributes() {
     assertThat(cache.grantListedName(READER, link, file.getId(), this::export)).isPresent();
-    assertThat(cache.grantAttributes(directory, this::export)).isPresent();
+    assertThat(cache.grantAttributes(READER, directory, this::export)).isPresent();
     try (KernelNames.NameChange _ = names.beginRemoval(directory.getId(), link.name())) {
-      assertThat(cache.grantAttributes(directory, this::export)).isEmpty();
+      assertThat(cache.grantAttributes(READER, directory, this::export)).isEmpty();
     }
   }
 
@@ -150,16 +183,16 @@ class KernelCacheTest {
     assertThat(cache.grantListedName(READER, link, file.getId(), this::export)).isPresent();
     directory.updateSnapshot(
         createSnapshot(directory.getId(), EntryType.DIRECTORY, 0700), System.nanoTime());
-    assertThat(cache.grantAttributes(directory, this::export)).isEmpty();
+    assertThat(cache.grantAttributes(READER, directory, this::export)).isEmpty();
 
     cache.dropUnreachableNames(directory, directory.getId());
     assertThat(kernel.expiredNames).containsExactly(link.name());
-    assertThat(cache.grantAttributes(directory, this::export)).isPresent();
+    assertThat(cache.grantAttributes(READER, directory, this::export)).isPresent();
     assertThat(cache.grantListedName(READER, link, file.getId(), this::export)).isEmpty();
   }
 
   @Test
-  void deletedDirectoryLosesItsNames() throws IOException {
+  void deletedDirectoryLosesItsNames() {
     assertThat(cache.grantListedName(READER, link, file.getId(), this::export)).isPresent();
     inodes.recordDeletion(directory);
     cache.dropUnreachableNames(directory, directory.getId());
@@ -169,7 +202,7 @@ class KernelCacheTest {
   @Test
   void stoppedCacheGrantsNothing() {
     cache.stop();
-    assertThat(cache.grantAttributes(file, this::export)).isEmpty();
+    assertThat(cache.grantAttributes(READER, file, this::export)).isEmpty();
     assertThat(cache.grantListedName(READER, link, file.getId(), this::export)).isEmpty();
   }
 
@@ -190,7 +223,7 @@ class KernelCacheTest {
 
   private KernelCache createCache(Principal token) throws IOException {
     return new KernelCache(
-        kernel, new Identities(() -> token, 0, 0), inodes, names, timer, clockNanos::get);
+        kernel, new Identities(() -> token, 0, 0), inodes, names, replies, timer, clockNanos::get);
   }
 
   private Inode addInode(Inode parent, long id, EntryType type) {

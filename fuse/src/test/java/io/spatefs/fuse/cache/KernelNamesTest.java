@@ -9,12 +9,13 @@ import io.spatefs.client.cache.Invalidation;
 import io.spatefs.fuse.kernel.FakeKernel;
 import io.spatefs.fuse.libfuse.Callback.Member;
 import io.spatefs.fuse.libfuse.CallingThread;
-import io.spatefs.fuse.libfuse.ErrnoException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -31,8 +32,10 @@ class KernelNamesTest {
   private static final CallingThread WRITER = new CallingThread(101, 0, 0);
 
   private final FakeKernel kernel = new FakeKernel();
-  private final AppliedReplies replies = new AppliedReplies();
   private final AtomicLong clockNanos = new AtomicLong();
+  private final AtomicBoolean readerIdle = new AtomicBoolean();
+  private final AppliedReplies replies =
+      new AppliedReplies(clockNanos::get, (_, _) -> readerIdle.get());
   private final DeadlineTimer timer =
       new DeadlineTimer(
           Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory()),
@@ -99,7 +102,7 @@ class KernelNamesTest {
   }
 
   @Test
-  void lockHolderPassesGuardOfCurrentName() throws ErrnoException {
+  void lockHolderPassesGuardOfCurrentName() {
     addListedName("a");
     kernel.lockNode(PARENT_ID);
     assertThat(revokeName("a", /* ownChange= */ true)).isDone();
@@ -155,7 +158,7 @@ class KernelNamesTest {
   }
 
   @Test
-  void renamedNameKeepsItsGuardUntilNotification() throws ErrnoException {
+  void renamedNameKeepsItsGuardUntilNotification() {
     addListedName("a");
     kernel.lockNode(OTHER_PARENT_ID);
     KernelNames.NameChange change = names.beginRename(PARENT_ID, "a", OTHER_PARENT_ID, "b");
@@ -173,7 +176,7 @@ class KernelNamesTest {
   }
 
   @Test
-  void failedRenameLeavesOnlyOldName() throws ErrnoException {
+  void failedRenameLeavesOnlyOldName() {
     addListedName("a");
     kernel.lockNode(PARENT_ID);
     names.beginRename(PARENT_ID, "a", OTHER_PARENT_ID, "b").close();
@@ -206,7 +209,7 @@ class KernelNamesTest {
   }
 
   @Test
-  void unappliedLookupIsGuardedPastItsDeadlineAndUnhashedIfWrong() throws ErrnoException {
+  void unappliedLookupIsGuardedPastItsDeadlineAndUnhashedIfWrong() throws InterruptedException {
     tryAddName("a", WRITER);
     addListedName("punctual");
     clockNanos.set(DEADLINE_NANOS - 1);
@@ -218,11 +221,52 @@ class KernelNamesTest {
     assertThat(names.hasGuardedNames(PARENT_ID)).isTrue();
 
     kernel.lockNode(PARENT_ID);
-    assertThatThrownBy(() -> names.verifyNames(PARENT_ID, (_, _, _) -> false))
-        .isInstanceOf(ErrnoException.class);
+    Thread walk = startBlockedWalk(PARENT_ID, /* current= */ false);
+    assertThat(walk.join(Duration.ofNanos(2 * AppliedReplies.MAX_LEASE_NANOS))).isFalse();
     kernel.unlockNode(PARENT_ID);
+    walk.join();
     assertThat(names.hasNames(PARENT_ID)).isFalse();
     assertThat(kernel.expiredNames).isEmpty();
+  }
+
+  @Test
+  void lockHolderWaitsOnlyForExpiryAfterIdleLister() throws InterruptedException {
+    names.tryAddName(
+        PARENT_ID,
+        "a",
+        ENTRY_ID,
+        /* isDirectory= */ false,
+        DEADLINE_NANOS,
+        READER,
+        /* listed= */ true);
+    kernel.lockNode(PARENT_ID);
+    clockNanos.set(DEADLINE_NANOS);
+    Thread walk = startBlockedWalk(PARENT_ID, /* current= */ false);
+    readerIdle.set(true);
+    while (!walk.join(Duration.ofMillis(10))) {
+      clockNanos.addAndGet(DEADLINE_NANOS);
+    }
+    assertThat(kernel.expiredNames).isEmpty();
+  }
+
+  @Test
+  void requestThatOvertakesTimerFindsLateNameGuarded() {
+    tryAddName("a", READER);
+    assertThat(names.hasGuardedNames(PARENT_ID)).isFalse();
+    clockNanos.set(DEADLINE_NANOS);
+    assertThat(names.hasGuardedNames(PARENT_ID)).isTrue();
+  }
+
+  @Test
+  void directoryIsWatchedWhileNameMayOutliveItsDeadline() {
+    tryAddName("punctual", READER);
+    tryAddName("late", WRITER);
+    replies.observeRequest(READER, Member.GETATTR, ENTRY_ID);
+    clockNanos.set(DEADLINE_NANOS / 2);
+    replies.observeRequest(WRITER, Member.GETATTR, ENTRY_ID);
+    assertThat(kernel.watchedNodeIds).containsExactly(PARENT_ID);
+    revokeName("late", /* ownChange= */ false).join();
+    assertThat(kernel.watchedNodeIds).isEmpty();
   }
 
   @Test

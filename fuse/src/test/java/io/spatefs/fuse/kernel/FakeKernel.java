@@ -6,6 +6,7 @@ import io.spatefs.fuse.libfuse.KernelBehavior;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +21,11 @@ public final class FakeKernel implements Kernel {
 
   /** The node ids for which the kernel has no inode. */
   public final Set<Long> missingNodeIds = ConcurrentHashMap.newKeySet();
+
+  /** The node ids that a stop of the process would invalidate, once for each watch. */
+  public final List<Long> watchedNodeIds = new CopyOnWriteArrayList<>();
+
+  public volatile boolean refusesWatches;
 
   private final Map<Long, CompletableFuture<Void>> unlocksByNodeId = new ConcurrentHashMap<>();
 
@@ -44,6 +50,15 @@ public final class FakeKernel implements Kernel {
   @Override
   public boolean invalidateAttributes(long nodeId) {
     return !missingNodeIds.contains(nodeId) && invalidatedNodeIds.add(nodeId);
+  }
+
+  @Override
+  public Optional<Runnable> invalidateOnStop(long nodeId) {
+    if (refusesWatches) {
+      return Optional.empty();
+    }
+    watchedNodeIds.add(nodeId);
+    return Optional.of(() -> watchedNodeIds.remove(Long.valueOf(nodeId)));
   }
 
   @Override

@@ -19,6 +19,8 @@ import io.spatefs.protocol.wire.Horizon;
 import io.spatefs.protocol.wire.Invalidation;
 import io.spatefs.protocol.wire.PeerMessage;
 import io.spatefs.simulation.runtime.SimulatedProcess;
+import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
+import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,6 +148,17 @@ class HorizonRuleTest {
     instance.consumedCount = 0;
     sender.process.expireTokenAfter(Duration.ofMillis(300));
     assertHeld(createRead().setHorizon(readHorizon(1, 2)));
+  }
+
+  /** The token may have expired during the pause, and only a grant would correct the clock. */
+  @Test
+  @ExpectedFailure("with both clocks stopped, a replayed horizon equals that of a delayed read")
+  void readThatReplaysAHorizonFromBeforeAPauseWaitsForAConfirmation() {
+    Horizon replayed = readHorizon(0, 1, 2);
+    setSilent(0, 1, 2);
+    instance.holder.process.freeze(Duration.ofSeconds(10).toNanos(), StoppedClocks.BOTH);
+    plane.runForMillis(10_000);
+    assertHeld(createRead().setHorizon(replayed));
   }
 
   @Test
