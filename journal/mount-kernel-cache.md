@@ -109,6 +109,19 @@ The caller, not the write, stores the reply.
 - An invalidation of attributes fails with `ENOENT` if a lookup has yet to create the inode. It is repeated until it succeeds or the inode is forgotten. Before Linux 6.13, an eviction between the two can still let the reply through.
 - A listing holds the directory's lock until its entries are stored.
 
+## A voided reply leaves the old mode
+
+`fuse_permission` checks the inode's mode after its `GETATTR`, even if an invalidation has voided the reply. A new mount's root has the mode 0. Its first reply is slow, so the check at the deadline voided it,
+and an ordinary user's first call got `EACCES`, in 4 of about 200 scripts on an overloaded machine. The same race could apply the mode from before a `chmod`.
+
+| Option | Verdict |
+|---|---|
+| `ESTALE` for a request that an invalidation has overtaken | `fstat` is not repeated, and the invalidation can also follow the reply. |
+| No timeout for new permissions until a reply with them is applied, and no invalidation without a timeout to end | Chosen. It costs one `GETATTR` for each change of permissions, and saves repeated notifications. |
+
+That leaves a guard that starts during the first walk after another client's `chmod`, and a first reply that was itself voided, followed by a second race. Neither has been seen.
+Closing them needs the time at which the kernel sent a request, or a guard that skips its invalidation in the same way.
+
 ## Absent names
 
 They stay in the process. A creation has no entry whose lock shows that the kernel has applied it, and its own lookup follows the check that programs make first, so each would need a guard without an exit.

@@ -7,6 +7,7 @@ import io.spatefs.client.cache.Invalidation;
 import io.spatefs.fuse.identity.Identities;
 import io.spatefs.fuse.inode.Inode;
 import io.spatefs.fuse.inode.InodeTable;
+import io.spatefs.fuse.inode.KernelCacheState;
 import io.spatefs.fuse.kernel.Kernel;
 import io.spatefs.fuse.libfuse.CallingThread;
 import io.spatefs.fuse.libfuse.MetadataReply;
@@ -68,6 +69,7 @@ public final class KernelCache implements CacheListener {
     this.names = names;
     this.replies = replies;
     this.clockNanos = clockNanos;
+    inodes.getMountRoot().cacheState.storedPermissionHash = 0;
     lastDeadlineNanos = new AtomicLong(clockNanos.getAsLong());
   }
 
@@ -155,7 +157,9 @@ public final class KernelCache implements CacheListener {
 
   private OptionalLong grantAttributes(
       CallingThread thread, Inode inode, boolean listed, Supplier<Export> answer) {
-    if (!isCacheable(inode) || (inode.isDirectory() && needsRequestPerWalk(inode))) {
+    if (!confirmPermissions(thread, inode, listed)
+        || !isCacheable(inode)
+        || (inode.isDirectory() && needsRequestPerWalk(inode))) {
       return OptionalLong.empty();
     }
     try (Export export = answer.get()) {
@@ -169,11 +173,27 @@ public final class KernelCache implements CacheListener {
         return OptionalLong.empty();
       }
       long deadlineNanos = export.getDeadlineNanos();
-      inode.cacheState.attributeDeadlineNanos.accumulateAndGet(
-          deadlineNanos, KernelCache::selectLater);
+      inode.cacheState.attributeGrantCount.incrementAndGet();
       var _ = enforceDeadline(thread, inode, listed, deadlineNanos).thenRun(endWatch.get());
       return OptionalLong.of(deadlineNanos);
     }
+  }
+
+  /**
+   * Returns whether the kernel has the current permissions, and otherwise tracks this reply. After
+   * a voided reply it would check the old ones, and only a timeout leads to an invalidation.
+   */
+  private boolean confirmPermissions(CallingThread thread, Inode inode, boolean listed) {
+    int current = KernelCacheState.hashPermissions(inode.getAttributes());
+    if (inode.cacheState.storedPermissionHash == current) {
+      return true;
+    }
+    CompletableFuture<Void> applied =
+        thread.id() == 0
+            ? CompletableFuture.completedFuture(null)
+            : replies.trackReply(thread, listed);
+    var _ = applied.thenRun(() -> inode.cacheState.storedPermissionHash = current);
+    return false;
   }
 
   /**
@@ -207,10 +227,11 @@ public final class KernelCache implements CacheListener {
 
   /** An inode that the kernel lacks is either about to be forgotten, or in an unapplied reply. */
   private CompletableFuture<Void> invalidateAttributes(Inode inode) {
-    long remainingNanos = inode.cacheState.attributeDeadlineNanos.get() - clockNanos.getAsLong();
-    if (remainingNanos < -AppliedReplies.TIMEOUT_NANOS
+    long grantCount = inode.cacheState.attributeGrantCount.get();
+    if (inode.cacheState.revokedGrantCount.get() == grantCount
         || kernel.invalidateAttributes(inode.getId())
         || inodes.findInode(inode.getId()) != inode) {
+      inode.cacheState.revokedGrantCount.accumulateAndGet(grantCount, Math::max);
       return CompletableFuture.completedFuture(null);
     }
     return CompletableFuture.completedFuture(inode)

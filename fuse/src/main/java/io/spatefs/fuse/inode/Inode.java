@@ -62,6 +62,7 @@ public final class Inode {
   long lookupCount;
 
   public Inode(FileSnapshot snapshot) {
+    cacheState.storedPermissionHash = KernelCacheState.hashPermissions(snapshot.attributes());
     id = snapshot.attributes().getId();
     attributes = new InodeAttributes(snapshot);
     directory = snapshot.attributes().getType() == EntryType.DIRECTORY;

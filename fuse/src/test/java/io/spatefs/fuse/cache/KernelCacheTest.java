@@ -115,6 +115,26 @@ class KernelCacheTest {
   }
 
   @Test
+  void firstReplyForRootHasNoTimeout() {
+    Inode root = inodes.getMountRoot();
+    assertThat(cache.grantAttributes(READER, root, this::export)).isEmpty();
+    replies.observeRequest(READER, Member.LOOKUP, root.getId());
+    assertThat(cache.grantAttributes(READER, root, this::export)).isPresent();
+  }
+
+  @Test
+  void replyWithNewPermissionsIsNotVoided() throws IOException {
+    var _ = cache.grantAttributes(READER, file, this::export);
+    invalidateFile().join();
+    file.updateSnapshot(createSnapshot(file.getId(), EntryType.FILE, 0600), System.nanoTime());
+    assertThat(cache.grantAttributes(READER, file, this::export)).isEmpty();
+    invalidateFile().join();
+    clockNanos.addAndGet(LEASE_NANOS);
+    timer.runChecks();
+    assertThat(kernel.invalidatedNodeIds).containsExactly(file.getId());
+  }
+
+  @Test
   void nothingIsGrantedWithoutWatch() {
     kernel.refusesWatches = true;
     assertThat(cache.grantAttributes(READER, file, this::export)).isEmpty();
@@ -187,6 +207,7 @@ class KernelCacheTest {
 
     cache.dropUnreachableNames(directory, directory.getId());
     assertThat(kernel.expiredNames).containsExactly(link.name());
+    replies.observeRequest(READER, Member.GETATTR, directory.getId());
     assertThat(cache.grantAttributes(READER, directory, this::export)).isPresent();
     assertThat(cache.grantListedName(READER, link, file.getId(), this::export)).isEmpty();
   }
