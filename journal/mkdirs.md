@@ -24,3 +24,6 @@ It is safe only if such a directory moves when it gets a second name. That needs
 
 A further gain would hardly move the p99: the rename that publishes a task is as frequent, takes two commits too, and has the renames' p99 of 16.8 ms.
 Below a [split parent](hot-groups.md#splitting-the-parent), `mkdirs` takes one commit.
+
+A mount sends one `mkdir` for each level. One that starts a group sends the same notice, since the kernel next asks for the new directory's time, at its children's owner.
+That saves the owner's fetches in the simulator. With real processes the gain was within the noise of compilation.

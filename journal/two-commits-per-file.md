@@ -34,7 +34,7 @@ Making each repeat close too would also work, but after an outage longer than th
 | With `futimens` | 4 | 2 |
 | `touch` of a new file | 3 | 2 |
 | With `futimens`, `fchown` and `fchmod`, as by root's `tar -x` | 6 | 4 |
-| An empty file | 2 | 2 |
+| An empty file | 2 | 2, and 1 with a [deferred close](#an-empty-file) |
 | Open, append, close, while the user has the file open for writing | 3 | 1, or a share of one |
 
 The column "Before" and the row for root follow from the code; `written_files.py` checks the others. In `tasks` with 8 workers, 307 of 314 files that were
@@ -43,6 +43,21 @@ written once took two commits. The others took three, as when another worker's c
 `fchown` and `fchmod` follow `futimens`, which has already published. Merging them would mean answering a call before its commit.
 
 A write-only descriptor needs no pin, so it stores none.
+
+## An empty file
+
+It has no publication that could end its writer, so the release had a commit of its own. That ran in the background, but the next create's `fdatasync` queued behind it.
+It also invalidated other caches, because an entry that was never written loses its pin key then.
+
+| Option | Result |
+|---|---|
+| The client collects releases and sends them in bursts | Not built. A rename after the close would need a forwarding record, and each burst would end the [polling](serial-latency.md) of a serial caller. |
+| The release waits for the partition's next commit, and so does its reply | Not built. A reply that takes 200 ms looks like a slow namenode, and holds a thread. |
+| **It joins the next commit, and is acknowledged at once** | Chosen. The reply shows nothing of the entry. If the owner fails first, the writer expires like that of a crashed client. |
+
+A read of the entry at its owner sends the commit at once. The writer's own cache keeps the entry, so a `stat` after the close is a hit.
+
+The first version sent the release without the cache's id. The owner took it for another client's change, found the directory hot, and refused its grants: 3.0 requests for each file instead of 2.0.
 
 ## Around the commits
 

@@ -202,6 +202,10 @@ final class RequestGenerator {
         commit.getTimesBuilder().setMtimeMicros(scheduler.getRandom().nextInt(1_000));
       }
       commit.setClose(scheduler.drawBoolean(0.1));
+      if (request.getCommitContent().getDeferred()
+          || (commit.getClose() && scheduler.drawBoolean(0.5))) {
+        commit.clearEdit().clearTimes().setClose(true).setDeferred(true);
+      }
       appends.add(append);
     }
   }

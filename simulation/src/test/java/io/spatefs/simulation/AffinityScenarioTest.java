@@ -81,6 +81,15 @@ class AffinityScenarioTest {
   }
 
   @Test
+  void ownerOfAMountsNewGroupPrefetchesItsPath() {
+    SpatePath group = scenario.findPathOnOtherInstance(SpatePath.ROOT);
+    runSuccessfully(scenario.second, Requests.mkdir(group, 0755).setWithHandle(true));
+    scenario.scheduler.runFor(20 * Scheduler.MILLISECOND);
+    Runnable create = () -> runSuccessfully(scenario.second, createFile(group.resolve("file")));
+    assertThat(countMessages(envelope -> envelope.getPeer().hasRequest(), create)).isZero();
+  }
+
+  @Test
   void doesNotRepeatMkdirsWhoseReplyWasLost() {
     SpatePath leaf = work.resolve("task/a/b");
     makeDirectories(leaf.getPrefix(2));

@@ -123,6 +123,10 @@ abstract class GrantFixture {
     return owner;
   }
 
+  long countCommits() {
+    return scenario.cluster.getStore().getContents().getState(partition).getSequence();
+  }
+
   LeaseId getRecordedOwner() {
     return scenario.cluster.getStore().getContents().getState(partition).getOwner();
   }

@@ -588,8 +588,4 @@ class GrantScenarioTest extends GrantFixture {
     request.getCacheBuilder().addReleasedKeys(createKey(name)).addReleasedKeys(createKey("/"));
     return request;
   }
-
-  private long countCommits() {
-    return scenario.cluster.getStore().getContents().getState(partition).getSequence();
-  }
 }

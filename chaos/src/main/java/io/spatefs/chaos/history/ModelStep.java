@@ -431,6 +431,9 @@ final class ModelStep {
     ModelNode file = root.findDescendant(request.getExpectedId(), path);
     if (file == null) {
       require(reply != null && reply.getStatus() == Status.OK, Status.NOT_FOUND);
+    } else if (request.getCommitContent().getDeferred()) {
+      // It changes only the writers, which the model lacks, and its reply has no attributes.
+      require(!request.getCommitContent().hasEdit(), Status.INVALID_ARGUMENT);
     } else if (reply == null || reply.getContent().getResult() == ContentReply.Result.APPLIED) {
       ModelNode edited = applyEdit(file);
       boolean setsTimes = request.getCommitContent().hasTimes() && permissions.isOwner(file);

@@ -24,7 +24,10 @@ final class WrittenKeys {
 
   static List<Key> predictKeys(CopyTable copies, ClientRequestOrBuilder request, CachedPath path) {
     WrittenKeys prediction = new WrittenKeys(copies);
-    prediction.addKeys(request, path);
+    // No cache holds a registration, and the reply could not grant the entry again.
+    if (!request.getCommitContent().getDeferred()) {
+      prediction.addKeys(request, path);
+    }
     return List.copyOf(prediction.keys);
   }
 

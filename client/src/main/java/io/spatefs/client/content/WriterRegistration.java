@@ -179,8 +179,12 @@ final class WriterRegistration {
     return sendCommit(client::execute, commitTemplate, CommitContentRequest.newBuilder());
   }
 
+  /** Needs no commit of its own. If the partition's owner fails, the writer may expire instead. */
   synchronized void unregister() throws SpateException {
-    sendCommit(client::execute, commitTemplate, CommitContentRequest.newBuilder().setClose(true));
+    sendCommit(
+        client::execute,
+        commitTemplate,
+        CommitContentRequest.newBuilder().setClose(true).setDeferred(true));
   }
 
   private FileSnapshot sendEdit(

@@ -69,6 +69,11 @@ public final class ContentChange {
     return garbage.clearBlobKeys().addAllBlobKeys(keys).clearPages().addAllPages(pages);
   }
 
+  /** Returns whether {@code content} is that of a file that was never written and has no writer. */
+  public static boolean hasOnlyPinKey(FileContent content) {
+    return content.equals(FileContent.newBuilder().setPinKey(content.getPinKey()).build());
+  }
+
   public EntryRow.Builder getFile() {
     return file;
   }

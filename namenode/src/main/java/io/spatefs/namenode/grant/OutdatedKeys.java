@@ -7,6 +7,7 @@ import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.PartitionCache;
 import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.content.ContentChange;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.wire.EntryRow;
 import java.util.HashMap;
@@ -80,6 +81,10 @@ final class OutdatedKeys {
     EntryRow.Builder row = Messages.parse(EntryRow.parser(), encoded).toBuilder();
     if (row.hasContent()) {
       row.getContentBuilder().clearWriters();
+      // An outdated key is harmless, because any pin holds the garbage of a file without one.
+      if (ContentChange.hasOnlyPinKey(row.getContent())) {
+        row.clearContent();
+      }
     }
     return row.clearOwnerRemovable()
         .clearWatchId()

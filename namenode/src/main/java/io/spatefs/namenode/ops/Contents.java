@@ -64,8 +64,7 @@ final class Contents {
                 transaction.putImmutableRow(RecordKeys.encodePageKey(key), page.toByteString()));
     addGarbage(writes, change.buildGarbage());
     EntryRow.Builder file = change.getFile();
-    long pinKey = file.getContent().getPinKey();
-    if (file.getContent().equals(FileContent.newBuilder().setPinKey(pinKey).build())) {
+    if (ContentChange.hasOnlyPinKey(file.getContent())) {
       file.clearContent();
     }
     if (needsMaintenance(previous.getContent()) && !needsMaintenance(file.getContent())) {
