@@ -8,4 +8,6 @@
 
 **Fix.** Peers send their heartbeats to the node's port. A leader that receives none for eight election timeouts, while both followers answer its appends, hands over. That needs no new message.
 
+A leader that its peers still reach is [bypassed](partial-partitions.md) instead.
+
 **Test.** `UnhealthyNodeTest.leaderThatNoPeerCanConnectToHandsOver` fails with the handover removed.
