@@ -48,6 +48,7 @@ A read now continues a stream if it starts within twice its own length of the st
 
 Without idle cores the threads gain nothing, so only the third row shows anything. At a load of about 65, warm runs of 1 GiB were written at up to 587 and read at up to 683.
 The kernel's readahead stays at 128 KiB: only root can raise it, it also multiplies what each random page fault reads, and no gain has been shown.
+A program that reads 1 MiB at a time gets requests of that size anyway: `dd` of 300 MiB sent 300 with either setting, at 188 to 335 MB/s against 209 to 411, in four alternate runs on overloaded cores.
 
 ## Small writes
 

@@ -120,3 +120,29 @@ A compiled Java client renamed a file on new clusters of four instances, which i
 | C1 only | 3.9 | 3.0 | 2.6 | 56 |
 
 The training, and with it that cache, had none of a mount's requests. `TrainingMount` adds grants, invalidations, handles, acting users and small files. Its gain was not measured alone.
+
+## A warm mount
+
+One run for each row, on 32 quiet cores with an `fdatasync` of 0.18 ms, through a leased mount. Cells are medians in ms. The second row has the deferred close's first version.
+
+| Before the calls | Open, read, close | Create 4 KiB | `mkdir -p` of 5 levels | Rename | Empty file |
+|---|--:|--:|--:|--:|--:|
+| Nothing, on 2 instances | 0.68 | 10.9 | 28.7 | 3.3 | 3.1 |
+| Nothing, on the default fleet after its training | 0.62 | 12.6 | 39.8 | 4.2 | 5.1 |
+| 30 s of `tasks`, on the default fleet | 0.21 | 2.6 | 10.4 | 1.2 | 1.35 |
+| That, and three rounds of these calls | 0.22 | 2.9 | 9.7 | 1.15 | 1.5 |
+
+So compilation costs a factor of 2 to 4 at first, but **it does not explain the rows of `compare-mounts.py`**, which runs `tasks` first. They stay at a plateau above their targets.
+There a mutation takes 0.9 to 1.45 ms inside its callback, a miss 0.6 to 0.75 ms, a cached `LOOKUP` or `GETATTR` 20 to 45 µs, and an `OPEN` 80 to 100 µs.
+`mkdir -p` is five mutations, one request for the new group's time, and 20 cached requests. A `stat` after another mount's create is two misses in series: the directory's time, and the name.
+A CPU profile of the request threads was flat; the largest part, at 8%, reads the caller's groups from `/proc`.
+
+Three new mounts created 450 files side by side, once, on four overloaded cores. Only the ratios of their CPU seconds mean anything.
+
+| The mount's JVM | Request threads and event loop | Compilers |
+|---|--:|--:|
+| **Default** | 10.4 | 6.4 |
+| An AOT cache recorded from a real mount, of 52 MB | 7.2 | 7.8 |
+| C1 after 20 calls instead of 200, and method handles customized after 10 | 8.3 | 6.4 |
+
+Neither was adopted, because a comparison of latencies on a quiet machine timed out. The cache also needs a training with a real mount, since JDK 25 writes a recording only at exit.

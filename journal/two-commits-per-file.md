@@ -58,6 +58,17 @@ It also invalidated other caches, because an entry that was never written loses 
 A read of the entry at its owner sends the commit at once. The writer's own cache keeps the entry, so a `stat` after the close is a hit.
 
 The first version sent the release without the cache's id. The owner took it for another client's change, found the directory hot, and refused its grants: 3.0 requests for each file instead of 2.0.
+With the id, 100 empty files took 106 commits, against 348 for 200 before. The gain in latency has not been measured.
+
+## Other programs
+
+One run each as an ordinary user, on a tree of 88 files and 16 directories. Their calls account for nearly all mutations, so only answering before a commit could remove more.
+
+| | Mutations | Reads | Mutations for each file |
+|---|--:|--:|---|
+| `cp -a` | 328 | 8 | Create, the publication with its times, and the mode |
+| `rsync -a` | 589 | 108 | Create, publication, rename, and three changes of attributes |
+| `rm -rf` | 104 | 1 | One |
 
 ## Around the commits
 
