@@ -131,11 +131,12 @@ One run for each row, on 32 quiet cores with an `fdatasync` of 0.18 ms, through 
 | Nothing, on the default fleet after its training | 0.62 | 12.6 | 39.8 | 4.2 | 5.1 |
 | 30 s of `tasks`, on the default fleet | 0.21 | 2.6 | 10.4 | 1.2 | 1.35 |
 | That, and three rounds of these calls | 0.22 | 2.9 | 9.7 | 1.15 | 1.5 |
+| 30 s of `tasks` on a build's first cluster, which lost 68 core-seconds to the host | 0.28 | 5.5 | 16.5 | 1.7 | 1.7 |
 
-So compilation costs a factor of 2 to 4 at first, but **it does not explain the rows of `compare-mounts.py`**, which runs `tasks` first. They stay at a plateau above their targets.
+So compilation costs a factor of 2 to 4 at first, but **warm code misses the targets too**. `compare-mounts.py` runs `tasks` first, which can be enough to reach that plateau.
 There a mutation takes 0.9 to 1.45 ms inside its callback, a miss 0.6 to 0.75 ms, a cached `LOOKUP` or `GETATTR` 20 to 45 µs, and an `OPEN` 80 to 100 µs.
 `mkdir -p` is five mutations, one request for the new group's time, and 20 cached requests. A `stat` after another mount's create is two misses in series: the directory's time, and the name.
-A CPU profile of the request threads was flat; the largest part, at 8%, reads the caller's groups from `/proc`.
+A CPU profile of the request threads was flat; reading the caller's groups from `/proc` took 8%.
 
 Three new mounts created 450 files side by side, once, on four overloaded cores. Only the ratios of their CPU seconds mean anything.
 
