@@ -1,5 +1,7 @@
 package io.spatefs.chaos.scenario;
 
+import io.spatefs.bench.report.Latencies;
+
 import io.spatefs.bench.report.Timeline;
 import io.spatefs.chaos.fault.LocalZone;
 import io.spatefs.chaos.load.Stalls;
@@ -37,6 +39,10 @@ public final class ZoneScenario implements Scenario {
   private static final int NORMAL_P99_FACTOR = 2;
 
   private static final int P99_NOISE_MILLIS = 10;
+
+  /** The bound of a stall without a fault. An overloaded baseline must not make the outage normal. */
+  private static final int MAX_NORMAL_P99_MILLIS = 350;
+
   private static final int WINDOW_SECONDS = 3;
 
   @Option(
@@ -154,16 +160,10 @@ public final class ZoneScenario implements Scenario {
         (first, end) ->
             Stream.of(false, true)
                 .allMatch(
-                    write -> {
-                      var window = timeline.sumRange(write, first, end);
-                      double baselineMillis =
-                          timeline
-                              .sumRange(write, baselineSecond, lossSecond)
-                              .getPercentileMillis(99);
-                      return window.getCount() > 0
-                          && window.getPercentileMillis(99)
-                              <= NORMAL_P99_FACTOR * baselineMillis + P99_NOISE_MILLIS;
-                    });
+                    write ->
+                        isNormal(
+                            timeline.sumRange(write, first, end),
+                            timeline.sumRange(write, baselineSecond, lossSecond)));
     OptionalInt start =
         IntStream.rangeClosed(lossSecond, endSecond - WINDOW_SECONDS)
             .filter(
@@ -176,8 +176,14 @@ public final class ZoneScenario implements Scenario {
     run.results().getStalls().setP99RecoveryMillis(TimeUnit.SECONDS.toMillis(recoverySeconds));
   }
 
+  private static boolean isNormal(Latencies window, Latencies baseline) {
+    double maxMillis = NORMAL_P99_FACTOR * baseline.getPercentileMillis(99) + P99_NOISE_MILLIS;
+    return window.getCount() > 0
+        && window.getPercentileMillis(99) <= Math.min(maxMillis, MAX_NORMAL_P99_MILLIS);
+  }
+
   private static List<String> listStoreProblems(StoreStatus status) {
-    return status.isHealthy() ? List.of() : status.describeProblems();
+    return status.isHealthy() ? List.of() : List.of("the store is not healthy: " + status.describeProblems());
   }
 
   private static List<String> listProblems(StatusSampler sampler) {

@@ -1,5 +1,7 @@
 package io.spatefs.store.replica;
 
+import com.google.common.cache.CacheBuilder;
+
 import io.spatefs.protocol.wire.StoreAdminRequest.MoveReplica;
 import io.spatefs.store.Placement;
 import io.spatefs.store.RebuildPlanner;
@@ -22,12 +24,13 @@ final class MoveDriver {
   private static final Logger LOG = LoggerFactory.getLogger(MoveDriver.class);
 
   /** Longer than an operator's command needs to repeat its request while a node is silent. */
-  private static final long REQUEST_PRECEDENCE_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final Duration REQUEST_PRECEDENCE = Duration.ofSeconds(10);
 
   private final NodeContext context;
   private final ReplicaSet replicas;
   private final Map<Integer, MoveReplica> requestedMoves = new ConcurrentHashMap<>();
-  private final Map<Integer, Long> lastRequestNanos = new HashMap<>();
+  private final Map<Integer, MoveReplica> recentRequests =
+      CacheBuilder.newBuilder().expireAfterWrite(REQUEST_PRECEDENCE).<Integer, MoveReplica>build().asMap();
   private final Map<Integer, MoveReplica> rebuilds = new ConcurrentHashMap<>();
 
   MoveDriver(NodeContext context, ReplicaSet replicas) {
@@ -37,12 +40,13 @@ final class MoveDriver {
 
   /** Thread-safe. */
   void requestMove(MoveReplica move) {
+    recentRequests.put(move.getShard(), move);
     requestedMoves.put(move.getShard(), move);
   }
 
   /** Returns the nodes that the next poll must include. */
   List<String> listTargetAddresses() {
-    return Stream.concat(requestedMoves.values().stream(), rebuilds.values().stream())
+    return Stream.concat(recentRequests.values().stream(), rebuilds.values().stream())
         .map(MoveReplica::getTargetAddress)
         .toList();
   }
@@ -51,35 +55,23 @@ final class MoveDriver {
     var planner = new RebuildPlanner(status);
     Placement placement = Placement.fromStatus(status);
     for (ShardView view : status.shards()) {
-      MoveReplica requested = requestedMoves.remove(view.shard());
-      ShardReplica replica = replicas.findReplica(view.shard());
-      Optional<MoveReplica> move = findReplacementOfDisk(view);
-      if (requested != null) {
-        lastRequestNanos.put(view.shard(), System.nanoTime());
-        move =
-            move.or(
-                () ->
-                    Optional.of(requested)
-                        .filter(_ -> placement.findConflict(requested).isEmpty()));
-      }
-      lastRequestNanos
-          .values()
-          .removeIf(nanos -> System.nanoTime() - nanos > REQUEST_PRECEDENCE_NANOS);
-      Optional<MoveReplica> rebuild =
-          move.isEmpty()
-                  && !lastRequestNanos.containsKey(view.shard())
-                  && view.findLeader().equals(Optional.of(context.getMember()))
-              ? planner.findMove(view.shard())
-              : Optional.empty();
+      int shard = view.shard();
+      Optional<MoveReplica> requested =
+          Optional.ofNullable(requestedMoves.remove(shard))
+              .filter(move -> placement.findConflict(move).isEmpty());
+      Optional<MoveReplica> explicit = findReplacementOfDisk(view).or(() -> requested);
+      boolean mayRebuild =
+          explicit.isEmpty()
+              && !recentRequests.containsKey(shard)
+              && view.findLeader().equals(Optional.of(context.getMember()));
+      Optional<MoveReplica> rebuild = mayRebuild ? planner.findMove(shard) : Optional.empty();
+      ShardReplica replica = replicas.findReplica(shard);
       updateRebuild(view, rebuild, replica);
-      if (replica != null) {
-        move.or(() -> rebuild)
-            .ifPresent(
-                next ->
-                    status
-                        .findMember(next.getTargetAddress())
-                        .ifPresent(
-                            target -> replica.advanceMove(next.getSourceAddress(), target, view)));
+      MoveReplica next = explicit.or(() -> rebuild).orElse(null);
+      if (replica != null && next != null) {
+        status
+            .findMember(next.getTargetAddress())
+            .ifPresent(target -> replica.advanceMove(next.getSourceAddress(), target, view));
       }
     }
   }
@@ -101,7 +93,7 @@ final class MoveDriver {
       return;
     }
     // The limit outlasts a cancelled rebuild, whose download continues until the shard is healthy.
-    if (rebuild.isPresent() || view.isHealthy() || lastRequestNanos.containsKey(shard)) {
+    if (rebuild.isPresent() || view.isHealthy() || recentRequests.containsKey(shard)) {
       replica.getRaft().setRateLimitedReader(rebuild.map(MoveReplica::getTargetAddress).orElse(""));
     }
     if (rebuild.equals(Optional.ofNullable(previous))) {
