@@ -4,12 +4,20 @@ import static io.spatefs.simulation.runtime.Scheduler.MILLISECOND;
 import static io.spatefs.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spatefs.client.Requests;
+import io.spatefs.client.core.ClientMode;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.cluster.SimulatedPlatform;
+import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +66,34 @@ class ZoneScenarioTest {
     scenario.scheduler.runFor(20 * SECOND);
     assertThat(countByZone(false)).containsExactly(2L, 2L, 2L);
     ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  /** One session in nine has both of its relays in the lost zone. */
+  @Test
+  void lightSessionsLeaveTheLostZone() {
+    List<Long> latencies = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      repeatStat(scenario.cluster.addClient(Principal.SERVER, ClientMode.LIGHT), latencies);
+    }
+    scenario.scheduler.runFor(2 * SECOND);
+
+    platform.cutPower(0, 20 * SECOND);
+    scenario.scheduler.runFor(4 * SECOND);
+
+    assertThat(Collections.max(latencies) / MILLISECOND).isBetween(250L, 1_200L);
+  }
+
+  private void repeatStat(SimulatedClient client, List<Long> latencies) {
+    Scheduler scheduler = scenario.scheduler;
+    long startNanos = scheduler.getNanos();
+    client.startOperation(
+        Requests.stat(SpatePath.ROOT),
+        _ -> {
+          latencies.add(scheduler.getNanos() - startNanos);
+          scheduler.schedule(
+              scheduler.drawNanos(100 * MILLISECOND, 300 * MILLISECOND),
+              () -> repeatStat(client, latencies));
+        });
   }
 
   @Test

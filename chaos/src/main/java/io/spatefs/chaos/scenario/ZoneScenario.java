@@ -1,7 +1,6 @@
 package io.spatefs.chaos.scenario;
 
 import io.spatefs.bench.report.Latencies;
-
 import io.spatefs.bench.report.Timeline;
 import io.spatefs.chaos.fault.LocalZone;
 import io.spatefs.chaos.load.Stalls;
@@ -40,7 +39,9 @@ public final class ZoneScenario implements Scenario {
 
   private static final int P99_NOISE_MILLIS = 10;
 
-  /** The bound of a stall without a fault. An overloaded baseline must not make the outage normal. */
+  /**
+   * The bound of a stall without a fault. An overloaded baseline must not make the outage normal.
+   */
   private static final int MAX_NORMAL_P99_MILLIS = 350;
 
   private static final int WINDOW_SECONDS = 3;
@@ -183,7 +184,9 @@ public final class ZoneScenario implements Scenario {
   }
 
   private static List<String> listStoreProblems(StoreStatus status) {
-    return status.isHealthy() ? List.of() : List.of("the store is not healthy: " + status.describeProblems());
+    return status.isHealthy()
+        ? List.of()
+        : List.of("the store is not healthy: " + status.describeProblems());
   }
 
   private static List<String> listProblems(StatusSampler sampler) {

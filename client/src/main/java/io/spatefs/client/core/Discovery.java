@@ -85,10 +85,23 @@ final class Discovery {
       }
       address = addresses.get(index).equals(excludedAddress) ? null : addresses.get(index);
     }
-    if (address == null || core.readTimeoutClock() - lastReplyNanos > MAX_SAMPLE_AGE_NANOS) {
+    if (address == null) {
       requestRefresh(router);
+    } else {
+      refreshIfOlder(router, MAX_SAMPLE_AGE_NANOS);
     }
     return address;
+  }
+
+  void refreshIfOlder(Router router, long maxAgeNanos) {
+    if (core.readTimeoutClock() - lastReplyNanos > maxAgeNanos) {
+      requestRefresh(router);
+    }
+  }
+
+  /** Returns whether the latest table or sample has {@code address}. */
+  boolean isListed(String address) {
+    return addresses.contains(address);
   }
 
   void removeAddress(String address) {

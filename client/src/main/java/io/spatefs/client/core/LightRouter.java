@@ -26,6 +26,7 @@ final class LightRouter implements Router {
   private boolean failing;
   private long failingSinceNanos;
   private long replacementIntervalNanos;
+  private boolean replacedEarly;
 
   LightRouter(ClientCore core) {
     this.core = core;
@@ -44,7 +45,7 @@ final class LightRouter implements Router {
     if (fallback != null && fallback.isClosed()) {
       core.discovery.removeAddress(fallback.getAddress());
       closeFallback();
-    } else if (recordFailure()) {
+    } else if (recordFailure() || claimEarlyReplacement()) {
       if (fallback != null && selectEstablishedLink() == fallback) {
         // The only link that answers must not be the one that is replaced.
         swapLinks();
@@ -71,7 +72,9 @@ final class LightRouter implements Router {
 
   @Override
   public boolean hasReplaced(Link link) {
-    return link.isFailing() && primary != null && primary.isEstablished() && !primary.isFailing();
+    return link.isFailing()
+        && ((primary != null && primary.isEstablished() && !primary.isFailing())
+            || checkEarlyReplacement());
   }
 
   private @Nullable String selectAddress() {
@@ -81,6 +84,32 @@ final class LightRouter implements Router {
     return advised.isEmpty() || advised.equals(excludedAddress)
         ? core.discovery.drawAddress(this, excludedAddress)
         : advised;
+  }
+
+  /**
+   * Both namenodes can be lost together, as with their zone. A failing one that the fleet no longer
+   * lists is replaced at once, but only once per interval, because a sample omits live ones too.
+   */
+  private boolean checkEarlyReplacement() {
+    if (replacedEarly
+        || primary == null
+        || fallback == null
+        || !primary.isFailing()
+        || !fallback.isFailing()
+        || selectEstablishedLink() != null) {
+      return false;
+    }
+    boolean listed = core.discovery.isListed(fallback.getAddress());
+    if (listed) {
+      core.discovery.refreshIfOlder(this, replacementIntervalNanos / 2);
+    }
+    return !listed;
+  }
+
+  private boolean claimEarlyReplacement() {
+    boolean due = checkEarlyReplacement();
+    replacedEarly |= due;
+    return due;
   }
 
   /** Returns whether a link is due for replacement. */
@@ -93,6 +122,7 @@ final class LightRouter implements Router {
               ? Math.min(2 * replacementIntervalNanos, MAX_REPLACEMENT_INTERVAL_NANOS)
               : FIRST_REPLACEMENT_INTERVAL_NANOS;
       failingSinceNanos = nowNanos;
+      replacedEarly = false;
     }
     failing = true;
     return due;

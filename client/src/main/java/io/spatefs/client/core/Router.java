@@ -28,8 +28,8 @@ interface Router {
   }
 
   /**
-   * Returns whether {@code link} has failed, and this router now has a relay that answers. Resends
-   * then need no retry budget, because they add no load to a slow server.
+   * Returns whether {@code link} has failed, and this router now has a better relay or can open
+   * one. Resends then need no retry budget, because they add no load to a slow server.
    */
   boolean hasReplaced(Link link);
 

@@ -1,7 +1,6 @@
 package io.spatefs.store.replica;
 
 import com.google.common.cache.CacheBuilder;
-
 import io.spatefs.protocol.wire.StoreAdminRequest.MoveReplica;
 import io.spatefs.store.Placement;
 import io.spatefs.store.RebuildPlanner;
@@ -9,7 +8,6 @@ import io.spatefs.store.ShardView;
 import io.spatefs.store.StoreStatus;
 import io.spatefs.store.raft.NodeContext;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,7 +28,10 @@ final class MoveDriver {
   private final ReplicaSet replicas;
   private final Map<Integer, MoveReplica> requestedMoves = new ConcurrentHashMap<>();
   private final Map<Integer, MoveReplica> recentRequests =
-      CacheBuilder.newBuilder().expireAfterWrite(REQUEST_PRECEDENCE).<Integer, MoveReplica>build().asMap();
+      CacheBuilder.newBuilder()
+          .expireAfterWrite(REQUEST_PRECEDENCE)
+          .<Integer, MoveReplica>build()
+          .asMap();
   private final Map<Integer, MoveReplica> rebuilds = new ConcurrentHashMap<>();
 
   MoveDriver(NodeContext context, ReplicaSet replicas) {
