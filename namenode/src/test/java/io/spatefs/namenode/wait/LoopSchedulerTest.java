@@ -47,18 +47,37 @@ class LoopSchedulerTest {
   }
 
   @Test
-  void backlogOfResumedTasksYieldsToTheLoopAndToRequests() {
-    for (int index = 0; index < 100; index++) {
-      scheduler.submitResumed(createTask("resumed"));
+  void burstOfResumedTasksDoesNotDelayRequests() {
+    submitResumedTasks(60);
+    List<Long> delaysNanos = new ArrayList<>();
+    long startNanos = loop.getMonotonicNanos();
+    Runnable request =
+        () -> {
+          delaysNanos.add(loop.getMonotonicNanos() - startNanos);
+          busyNanos += MILLISECOND_NANOS / 4;
+        };
+    for (int index = 0; index < 10; index++) {
+      scheduler.offerClientRequest("client", 1, 0, request, CAPACITY);
     }
-    scheduler.runResumedTasks();
-    scheduler.runResumedTasks();
-    assertThat(executed).hasSize(5);
-    assertThat(scheduler.canRunRequest(loop.getMonotonicNanos())).isFalse();
-
-    scheduler.offerClientRequest("client", 1, 0, createTask("client"), CAPACITY);
     runUntilIdle();
-    assertThat(executed).hasSize(101).element(10).isEqualTo("client");
+
+    assertThat(executed).hasSize(60);
+    assertThat(delaysNanos).hasSize(10).allMatch(nanos -> nanos < 5 * MILLISECOND_NANOS);
+  }
+
+  @Test
+  void sustainedBacklogOfResumedTasksAdmitsOneRequestPerBudget() {
+    submitResumedTasks(300);
+    loop.runUntil(() -> executed.size() > 201, 1_000 * MILLISECOND_NANOS);
+    executed.clear();
+
+    assertThat(scheduler.canRunRequest(loop.getMonotonicNanos())).isFalse();
+    scheduler.offerClientRequest("client", 1, 0, createTask("first"), CAPACITY);
+    scheduler.offerClientRequest("client", 1, 0, createTask("second"), CAPACITY);
+    runUntilIdle();
+
+    assertThat(executed.indexOf("first")).isEqualTo(5);
+    assertThat(executed.indexOf("second")).isEqualTo(11);
   }
 
   @Test
@@ -117,6 +136,12 @@ class LoopSchedulerTest {
     for (int index = 0; index < CAPACITY; index++) {
       assertThat(scheduler.getCleanupQueue().offerRequest(0, createTask("cleanup"), 10 * CAPACITY))
           .isTrue();
+    }
+  }
+
+  private void submitResumedTasks(int taskCount) {
+    for (int index = 0; index < taskCount; index++) {
+      scheduler.submitResumed(createTask("resumed"));
     }
   }
 
