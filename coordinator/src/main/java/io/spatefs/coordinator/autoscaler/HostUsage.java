@@ -34,7 +34,7 @@ record HostUsage(Host host, ZoneUsage zone, boolean avoided, int runningCount, i
   /** Its event loop, the collector, the compiler and the kernel's work for its packets. */
   static final int CORES_PER_BUSY_INSTANCE = 4;
 
-  private static final int CORES_PER_TRAINING = 3;
+  private static final int CORES_PER_TRAINING = 2;
 
   /**
    * In a {@code busy} fleet every instance needs its cores, because a spare may resume at any time.
