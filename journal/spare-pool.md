@@ -102,3 +102,19 @@ Starting JVMs limits the last run: a 4-core machine started about one a second.
 
 Two later steps to 62,500 operations/s gave 532 / 606 ms, and 2,032 / 2,040 ms with both trap limits at 0. Neither measures the training: every one had failed on a permission error in its own workload,
 which only the instances' logs showed. The threads beside the loop were back at 0.7 to 0.8 cores.
+
+## A shorter training
+
+The trainings of a local cluster [ran into its first load](against-af1979db.md#causes). Each took about 48 core-seconds, a third each in the driver, the loops and the compilers, and the spares waited for the first ten.
+
+With the profiles of an AOT cache, the JVM compiles a method at its first notification, after 128 calls. The workload only has to get there. These are single trainings on four cores with about 50% steal, which inflates every time. They share one cache.
+
+| Variant | Core-seconds: driver; loops; compilers | Total | Optimized methods |
+|---|---|---|---|
+| 300 tasks, 2,048 partitions | 19; 25; 19 | 67 | 2,142 |
+| 256 partitions, and about half the operations per task | 18; 20; 20 | 61 | 2,154 |
+| **That with 120 tasks, and notifications after 32 calls** | 11; 13; 17 | 43 | 2,173 |
+| 64 tasks, and after 16 calls; profiled | 10; 11; 17 | 40 | 1,561 |
+
+The last one ended while the compiler had a queue, so a training now waits up to 30 s for that, and queued methods no longer expire. Faults follow the tasks instead of a timer, because a slow machine got more of them and became slower still.
+The optimizing compiler's single thread now sets a training's duration, so the assigner counts two cores for one instead of three.
