@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +49,8 @@ public final class DirectoryMoves implements RequestObserver {
   /** The nodes of working directories that the lookups of a {@link PathCommand} must move. */
   private volatile Map<Inode, Node> staleNodes = Map.of();
 
-  /** {@code node} is null if the result was no directory. */
-  private record Lookup(KernelName name, @Nullable Node node) {}
+  /** {@code entryId} is 0 if the name was absent, and {@code node} null if it was no directory. */
+  private record Lookup(KernelName name, long entryId, @Nullable Node node) {}
 
   /** {@code workingDirectory} is the caller's, if that is {@code node}. */
   private record Move(Node node, Optional<WorkingDirectory> workingDirectory) {}
@@ -103,7 +104,7 @@ public final class DirectoryMoves implements RequestObserver {
     call.unconfirmedMove = null;
     Node previous = nodes.findSettledNode(name);
     Node node = selectNode(thread, directory, name, parent, call.repeated);
-    call.lastLookup = new Lookup(name, node);
+    call.lastLookup = new Lookup(name, directory.getId(), node);
 
     // If the name had another node, the kernel only drops that, and sends the lookup again.
     if (nodes.isMoving(node) && (previous == null || previous == node)) {
@@ -174,10 +175,19 @@ public final class DirectoryMoves implements RequestObserver {
     return call != null && call.repeated;
   }
 
-  /** Records a lookup that has found no directory. */
-  void recordNoDirectory(CallingThread thread, KernelName name) {
-    getCall(thread).lastLookup = new Lookup(name, null);
+  /** Records a lookup that has found the file {@code entryId}, or nothing if that is 0. */
+  void recordNoDirectory(CallingThread thread, KernelName name, long entryId) {
+    getCall(thread).lastLookup = new Lookup(name, entryId, null);
     nodes.removeName(name);
+  }
+
+  /** Returns the result of the last lookup of {@code thread}, if that was one of {@code name}. */
+  OptionalLong findLookedUpId(CallingThread thread, KernelName name) {
+    Lookup lookup = getCall(thread).lastLookup;
+    // The callers outside the PID namespace share a state.
+    return lookup != null && lookup.name().equals(name) && thread.id() != 0
+        ? OptionalLong.of(lookup.entryId())
+        : OptionalLong.empty();
   }
 
   /**

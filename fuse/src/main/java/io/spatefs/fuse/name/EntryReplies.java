@@ -48,11 +48,11 @@ public record EntryReplies(
     try {
       answer = metadata.lookUpEntry(request.getThread(), link);
     } catch (OperationFailedException e) {
-      directoryMoves.recordNoDirectory(request.getThread(), name);
+      directoryMoves.recordNoDirectory(request.getThread(), name, 0);
       throw e;
     }
     if (answer.getStoredReply().getStatus() == Status.NOT_FOUND) {
-      directoryMoves.recordNoDirectory(request.getThread(), name);
+      directoryMoves.recordNoDirectory(request.getThread(), name, 0);
       request.replyError(Errno.ENOENT);
       return;
     }
@@ -120,7 +120,7 @@ public record EntryReplies(
     CallingThread thread = request.getThread();
     if (!inode.isDirectory()) {
       CurrentStat current = new CurrentStat(prepareStat(inode), answer);
-      directoryMoves.recordNoDirectory(thread, name);
+      directoryMoves.recordNoDirectory(thread, name, inode.getId());
       return request.replyMetadata(
           encodeEntry(request, link, inode, inode.getId(), answer, current));
     }

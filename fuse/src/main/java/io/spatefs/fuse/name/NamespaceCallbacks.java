@@ -34,7 +34,9 @@ import io.spatefs.protocol.wire.DeleteRequest;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -131,7 +133,7 @@ public record NamespaceCallbacks(
 
   @Callback(Member.UNLINK)
   void removeFile(Request request, long parentId, String name) throws IOException {
-    try (TrackedReply _ = trackRemoval(request, parentId)) {
+    try (TrackedReply _ = trackRemoval(request, parentId, name)) {
       removeEntry(request, parentId, name, false, null);
     }
   }
@@ -149,7 +151,7 @@ public record NamespaceCallbacks(
     if ((flags & ~RENAME_NOREPLACE) != 0) {
       throw new ErrnoException(Errno.EINVAL);
     }
-    try (TrackedReply _ = trackRemoval(request, newParentId)) {
+    try (TrackedReply _ = trackRemoval(request, newParentId, newName)) {
       moveEntry(request, parentId, name, newParentId, newName, flags);
     }
   }
@@ -162,9 +164,17 @@ public record NamespaceCallbacks(
         : directoryNodes.findNode(cachedId);
   }
 
-  private TrackedReply trackRemoval(Request request, long parentId) {
+  private TrackedReply trackRemoval(Request request, long parentId, String name) {
+    Set<Long> entryIds = new HashSet<>();
+    directoryMoves
+        .findLookedUpId(request.getThread(), new KernelName(parentId, name))
+        .ifPresent(entryIds::add);
+    long cachedId = kernelNames.findCachedId(parentId, name);
+    if (cachedId != 0) {
+      entryIds.add(cachedId);
+    }
     LockBarrier barrier = inodes.getInode(parentId).createBarrier(kernel);
-    return removals.addReply(new TrackedReply(request.getThread(), barrier::start));
+    return removals.addReply(new TrackedReply(request.getThread(), barrier::start), entryIds);
   }
 
   private void moveEntry(

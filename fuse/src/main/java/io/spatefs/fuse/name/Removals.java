@@ -6,6 +6,7 @@ import io.spatefs.fuse.kernel.TrackedReply;
 import io.spatefs.protocol.HardLinks;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * The latest requests that remove a name. After each, the kernel decrements the file's link count.
@@ -14,11 +15,17 @@ import java.util.Queue;
 public final class Removals {
   private static final int MAX_REPLY_COUNT = 256;
 
-  private final Queue<TrackedReply> replies = EvictingQueue.create(MAX_REPLY_COUNT);
+  private final Queue<Removal> removals = EvictingQueue.create(MAX_REPLY_COUNT);
 
-  /** Must precede the removal. Returns {@code reply}. */
-  synchronized TrackedReply addReply(TrackedReply reply) {
-    replies.add(reply);
+  private record Removal(TrackedReply reply, Set<Long> entryIds) {}
+
+  /**
+   * Must precede the removal. Returns {@code reply}.
+   *
+   * @param entryIds the entries that the kernel may have at the name, or none if that is unknown
+   */
+  synchronized TrackedReply addReply(TrackedReply reply, Set<Long> entryIds) {
+    removals.add(new Removal(reply, entryIds));
     return reply;
   }
 
@@ -28,19 +35,22 @@ public final class Removals {
       return;
     }
     if (linkCount < inode.cacheState.reportedLinkCount) {
-      listReplies().forEach(TrackedReply::awaitApplied);
+      listReplies(inode).forEach(TrackedReply::awaitApplied);
     }
     synchronized (inode) {
       // An outdated count must not exempt the next reply from the wait for a later removal.
       if (linkCount > inode.cacheState.reportedLinkCount
           || (linkCount == HardLinks.getLinkCount(inode.getAttributes())
-              && listReplies().stream().allMatch(TrackedReply::isApplied))) {
+              && listReplies(inode).stream().allMatch(TrackedReply::isApplied))) {
         inode.cacheState.reportedLinkCount = linkCount;
       }
     }
   }
 
-  private synchronized List<TrackedReply> listReplies() {
-    return List.copyOf(replies);
+  private synchronized List<TrackedReply> listReplies(Inode inode) {
+    return removals.stream()
+        .filter(removal -> removal.entryIds.isEmpty() || removal.entryIds.contains(inode.getId()))
+        .map(Removal::reply)
+        .toList();
   }
 }

@@ -8,15 +8,19 @@ import io.spatefs.fuse.kernel.TrackedReply;
 import io.spatefs.fuse.libfuse.CallingThread;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ContentReply;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RemovalsTest {
+  private static final long FILE_ID = 7;
+
   private final Removals removals = new Removals();
   private final Inode closedFile =
       new Inode(
           new FileSnapshot(
-              Attributes.newBuilder().setLinkCount(2).build(), ContentReply.getDefaultInstance()));
+              Attributes.newBuilder().setId(FILE_ID).setLinkCount(2).build(),
+              ContentReply.getDefaultInstance()));
 
   @Test
   void lowerCountOfClosedFileWaitsForRemoval() {
@@ -40,11 +44,23 @@ class RemovalsTest {
     assertThat(removal.isApplied()).isTrue();
   }
 
-  private TrackedReply addSentRemoval() {
+  @Test
+  void lowerCountWaitsOnlyForRemovalsThatMayConcernItsFile() {
+    removals.awaitDecrements(closedFile, 2);
+    TrackedReply ofOtherFile = addSentRemoval(FILE_ID + 1);
+    TrackedReply ofEitherFile = addSentRemoval(FILE_ID + 1, FILE_ID);
+
+    removals.awaitDecrements(closedFile, 1);
+
+    assertThat(ofOtherFile.isApplied()).isFalse();
+    assertThat(ofEitherFile.isApplied()).isTrue();
+  }
+
+  private TrackedReply addSentRemoval(Long... entryIds) {
     try (TrackedReply reply =
         new TrackedReply(
             new CallingThread(0, 0, 0), () -> CompletableFuture.completedFuture(null))) {
-      return removals.addReply(reply);
+      return removals.addReply(reply, Set.of(entryIds));
     }
   }
 }
