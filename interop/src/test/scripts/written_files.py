@@ -137,6 +137,24 @@ class WrittenFilesTest(MountTest):
         with concurrent.futures.ThreadPoolExecutor(6) as executor:
             list(executor.map(run_job, range(6)))
 
+    def test_concurrent_jobs_continue_files_after_their_first_write(self):
+        """Beside other jobs' changes, a first write is published at once and ends its writer's registration."""
+
+        def run_job(job_index):
+            for step in range(8):
+                name = f"output-{job_index}-{step}"
+                parts = [os.urandom(3000) for _ in range(step % 3 + 1)]
+                with open(self.first / f"{name}.tmp", "wb", buffering=0) as file:
+                    file.write(parts[0])
+                    (self.first / f"{name}.tmp").rename(self.first / name)
+                    self.assertEqual((self.second / name).read_bytes(), parts[0])
+                    for part in parts[1:]:
+                        file.write(part)
+                self.assertEqual((self.second / name).read_bytes(), b"".join(parts))
+
+        with concurrent.futures.ThreadPoolExecutor(8) as executor:
+            list(executor.map(run_job, range(8)))
+
 
 if __name__ == "__main__":
     run_tests(argument_count=3)

@@ -24,6 +24,7 @@ public record ChangeOrder(
 
   private Caller beginChange(Request request, long exemptId) throws IOException {
     Caller caller = identities.identifyCaller(request.getThread());
+    openFiles.runningChanges.addChange(request);
     openFiles.publishWritesOf(request.getThread(), exemptId);
     return addFences(caller);
   }

@@ -52,6 +52,7 @@ public final class OpenFiles {
   }
 
   public final DeletedFiles deletedFiles = new DeletedFiles();
+  public final RunningChanges runningChanges = new RunningChanges();
 
   private final WriteClock clock;
   private final LockSessions lockSessions;

@@ -56,6 +56,11 @@ public final class WriteBuffer {
   /** As of the last edit. */
   private volatile long unpublishedByteCount;
 
+  /** The only unpublished write has not returned, so no change can depend on it. */
+  private volatile boolean writingThrough;
+
+  private final WriteSeries series = new WriteSeries(System.nanoTime());
+
   public interface FileEdit {
     void applyTo(OpenFile file) throws IOException;
   }
@@ -77,7 +82,39 @@ public final class WriteBuffer {
   }
 
   public boolean hasWritesOf(int uid) {
-    return dirtyDescriptors.stream().anyMatch(descriptor -> descriptor.hasWritesOf(uid));
+    return !writingThrough
+        && dirtyDescriptors.stream().anyMatch(descriptor -> descriptor.hasWritesOf(uid));
+  }
+
+  /**
+   * Runs {@code editor}, an asynchronous write whose request is unanswered. If it is {@code
+   * contended}, it is published before it returns, so that the user's other changes need not wait
+   * for it. The writes of a stream stay buffered.
+   */
+  public void runAsynchronousEdit(boolean contended, boolean probablyLast, AppendGate.Action editor)
+      throws IOException {
+    synchronized (inode) {
+      long startNanos = System.nanoTime();
+      writingThrough = contended && !isDirty() && !series.isContinuedAt(startNanos);
+      try {
+        editor.run();
+        if (writingThrough) {
+          tryCommitWrites(probablyLast ? new EarlyRelease.Attempt(null) : null);
+        }
+      } finally {
+        series.recordWrite(startNanos, System.nanoTime(), writingThrough);
+        writingThrough = false;
+      }
+    }
+  }
+
+  /** After a failure the write stays buffered, and its next publication reports the error. */
+  private void tryCommitWrites(EarlyRelease.@Nullable Attempt release) {
+    try {
+      commitWrites(release);
+    } catch (IOException e) {
+      LOGGER.debug("the write to inode {} was not published at once", inode.getId(), e);
+    }
   }
 
   /** Applies {@code edit} as a write of {@code thread} through {@code descriptor}. */

@@ -1,5 +1,7 @@
 package io.spatefs.fuse.io;
 
+import static io.spatefs.fuse.libfuse.FuseSession.PAGE_BYTES;
+
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -118,7 +120,11 @@ public record WriteCallbacks(
       if (descriptor.isSynchronous()) {
         openFiles.publishEdit(writer, thread, edit);
       } else {
-        openFiles.editFile(writer, thread, edit);
+        // A buffered stream writes whole pages, except at its end.
+        inode.writes.runAsynchronousEdit(
+            isContended(thread, descriptor),
+            /* probablyLast= */ !writer.readable && source.limit() % PAGE_BYTES != 0,
+            () -> openFiles.editFile(writer, thread, edit));
       }
       inode.cacheState.size.raiseSize(range.upperEndpoint());
       mappableFiles.recordWrite(inode, offset, range.upperEndpoint() - offset);
@@ -167,6 +173,10 @@ public record WriteCallbacks(
                     SynchronousAppend.identifyCall(
                         arguments, offset, inode.writes.synchronousAppend))
             .orElse(null);
+    boolean wholeCall =
+        descriptor.isDirectRequest()
+            && !descriptor.isSynchronous()
+            && call.filter(arguments -> arguments.hasLength(source.limit())).isPresent();
 
     AppendGate.Part part =
         new AppendGate.Part(
@@ -175,7 +185,7 @@ public record WriteCallbacks(
             source.limit(),
             descriptor.isDirectRequest(),
             descriptor.isSynchronous(),
-            append != null && append.endsAt(offset + source.limit()),
+            wholeCall || (append != null && append.endsAt(offset + source.limit())),
             kernel.getBehavior().maxPageCount(),
             inode.createBarrier(kernel));
     // Without the call's arguments, any request of a direct append may be its last.
@@ -201,12 +211,19 @@ public record WriteCallbacks(
             // The kernel sends an FSYNC from this thread after the last part.
             inode.writes.runSynchronousEdit(thread, continuation, editor);
           } else {
-            editor.run();
+            // A publication between the requests of a call would split it.
+            inode.writes.runAsynchronousEdit(
+                wholeCall && isContended(thread, descriptor), /* probablyLast= */ false, editor);
           }
         });
     if (descriptor.isSynchronous() && part.direct() && lastPart) {
       openFiles.completeAppend(writer, thread, joined.get());
     }
+  }
+
+  /** A cached write holds pages, and its bytes are visible before it returns. */
+  private boolean isContended(CallingThread thread, FileInfo descriptor) {
+    return descriptor.isDirectRequest() && openFiles.runningChanges.isContended(thread.uid());
   }
 
   /** A buffered append is cached at the kernel's size, which may not become its offset. */

@@ -58,6 +58,11 @@ public final class Request {
     completion.join();
   }
 
+  /** Runs {@code listener} when the callback has returned. */
+  public void addCompletionListener(Runnable listener) {
+    var _ = completion.thenRun(listener);
+  }
+
   public boolean isAnswered() {
     return answered.get();
   }
