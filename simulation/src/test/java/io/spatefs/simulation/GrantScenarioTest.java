@@ -161,6 +161,43 @@ class GrantScenarioTest extends GrantFixture {
   }
 
   @Test
+  void intentIsStoredDuringTheInvalidationOfItsGrantsAndReportedAfterIt() {
+    SpatePath source = SpatePath.parse("/source");
+    measureWrite(createFile(source));
+    requestGrant(Requests.stat(file));
+    holder.acknowledging = false;
+    List<ClientReply> replies = new ArrayList<>();
+    long commitSequence = getCommitSequence();
+    scenario.first.startOperation(Requests.rename(source, file, false), replies::add);
+    scenario.scheduler.runFor(2 * UNDELAYED_WRITE.toNanos());
+    assertThat(getCommitSequence()).isGreaterThan(commitSequence);
+    assertThat(replies).isEmpty();
+    assertThat(measureWrite(Requests.list(directory, 10))).isLessThan(UNDELAYED_WRITE);
+    assertThat(scenario.awaitElement(replies).getStatus()).isEqualTo(Status.OK);
+    assertLeaseExpired();
+  }
+
+  @Test
+  void stepOverlapsTheInvalidationOfItsSourceButDoesNotWaitForIt() {
+    SpatePath destination = SpatePath.parse("/destination");
+    measureWrite(createFile(file));
+    requestGrant(Requests.stat(file));
+    holder.acknowledging = false;
+    Supplier<ClientReply> rename =
+        scenario.startOperation(Requests.rename(file, destination, false));
+    assertThat(scenario.recordMessages(() -> scenario.scheduler.runFor(UNDELAYED_WRITE.toNanos())))
+        .anyMatch(envelope -> envelope.getPeer().getReply().getIntentId() != 0);
+    assertThat(measureWrite(Requests.list(SpatePath.ROOT, 10))).isLessThan(UNDELAYED_WRITE);
+    assertThat(scenario.getStatStatus(destination)).isEqualTo(Status.NOT_FOUND);
+    assertThat(rename.get().getStatus()).isEqualTo(Status.OK);
+    assertLeaseExpired();
+  }
+
+  private long getCommitSequence() {
+    return scenario.cluster.getStore().getContents().getState(partition).getSequence();
+  }
+
+  @Test
   void releaseInAnotherPartitionIsNotAwaited() {
     measureWrite(createFile(SpatePath.parse("/source")));
     requestGrant(Requests.list(directory, 10));
@@ -251,6 +288,21 @@ class GrantScenarioTest extends GrantFixture {
     assertThat(requestGrant(Requests.list(directory, 30)))
         .returns(true, DirectoryGrant::hasRange)
         .returns(true, DirectoryGrant::hasChildChangeMicros);
+  }
+
+  @Test
+  void grantsAHotDirectoryOnlyToItsSoleWriter() {
+    GrantHolder reader = new GrantHolder(scenario, directory, Principal.SERVER);
+    for (int index = 0; index < 17; index++) {
+      reader.runRequest(partition, Requests.getChildChangeTime(directory));
+      requestGrant(releaseName(createFile(directory.resolve("own" + index)), "own" + index));
+    }
+    ClientRequest.Builder list = Requests.list(directory, 100);
+    assertThat(findGrant(reader.runRequest(partition, list), directoryId).hasRange()).isFalse();
+    assertThat(requestGrant(list).hasRange()).isTrue();
+    measureWrite(createFile(file));
+    requestGrant(releaseName(createFile(directory.resolve("last")), "last"));
+    assertThat(requestGrant(list).hasRange()).isFalse();
   }
 
   @Test

@@ -24,18 +24,26 @@ final class ChangeRate {
 
   private boolean multipleReaders;
 
+  /** The cache that has made the last {@link #consecutiveChangeCount} changes, or 0. */
+  private long lastWriterId;
+
+  private int consecutiveChangeCount;
+
   /** The caches that were refused since the last change by another. Null while there is none. */
   private @Nullable LongSet refusedCacheIds;
 
   /**
-   * Records that {@code cacheId} asks for a grant. Returns false while the conflicts are frequent.
+   * Records that {@code cacheId} asks for a grant. Returns false while the conflicts are frequent,
+   * unless that cache causes them all.
    */
   boolean admitReader(long cacheId, long nowNanos) {
     if (firstReaderId == 0) {
       firstReaderId = cacheId;
     }
     multipleReaders |= cacheId != firstReaderId;
-    return conflictCount < HOT_CONFLICT_COUNT || !isInBurst(nowNanos);
+    return conflictCount < HOT_CONFLICT_COUNT
+        || !isInBurst(nowNanos)
+        || (cacheId == lastWriterId && consecutiveChangeCount == HOT_CONFLICT_COUNT);
   }
 
   /** Returns true if {@code cacheId} was refused before, and no other has made a change since. */
@@ -56,6 +64,9 @@ final class ChangeRate {
       conflictCount = isInBurst(nowNanos) ? Math.min(conflictCount + 1, HOT_CONFLICT_COUNT) : 1;
       lastConflictNanos = nowNanos;
     }
+    consecutiveChangeCount =
+        cacheId == lastWriterId ? Math.min(consecutiveChangeCount + 1, HOT_CONFLICT_COUNT) : 1;
+    lastWriterId = cacheId;
     firstReaderId = 0;
     multipleReaders = false;
     boolean writerRefused = refusedCacheIds != null && refusedCacheIds.contains(cacheId);

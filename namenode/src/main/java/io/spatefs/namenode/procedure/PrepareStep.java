@@ -35,6 +35,7 @@ final class PrepareStep implements PeerProcedure.Body {
     }
     StoredIntent intent = stored != null ? stored : storeIntent(transaction);
     transaction.awaitDurable(partition.getLog(), intent.getSequence());
+    transaction.awaitGrants(intent.getWrites());
     transaction.awaitIfPresent(intent.findListingQueue());
     intent.markInDoubt();
     return reply.setIntentId(intent.getId());
@@ -42,7 +43,7 @@ final class PrepareStep implements PeerProcedure.Body {
 
   private StoredIntent storeIntent(OwnerTransaction transaction) {
     reply = Operations.createOperation(request).run(transaction);
-    transaction.prepareWrites();
+    transaction.prepareIntent();
     StoredIntent intent =
         participant.storeIntent(
             transaction.getPartition(),

@@ -89,6 +89,10 @@ public final class StoredIntent implements LockHolder {
     return record.getIntent().getIntentId();
   }
 
+  public WriteSet getWrites() {
+    return writes;
+  }
+
   /** Returns the commit that stores the intent, or 0 if an earlier epoch did. */
   public long getSequence() {
     return sequence;

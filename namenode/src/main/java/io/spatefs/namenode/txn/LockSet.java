@@ -55,7 +55,34 @@ final class LockSet {
    * @param mode the lock to hold in any case, or null to lock only what has to be waited for
    */
   void prepareWrites(WriteSet writes, Lock.@Nullable Mode mode) {
-    invalidateGrants(writes);
+    awaitGrants(writes, invalidateGrants(writes));
+    invalidateSharers(writes, mode);
+  }
+
+  /**
+   * Like {@link #prepareWrites}, for writes whose decision waits for a commit. That overlaps the
+   * invalidation of their grants, unless they have sharers. Returns whether it is still pending.
+   */
+  boolean beginWrites(WriteSet writes, Lock.@Nullable Mode mode) {
+    WaitList invalidation = invalidateGrants(writes);
+    if (invalidation != null && hasSharers(writes)) {
+      awaitGrants(writes, invalidation);
+    }
+    invalidateSharers(writes, mode);
+    return invalidation != null;
+  }
+
+  private boolean hasSharers(WriteSet writes) {
+    SharerTable sharers = partition.getSharers();
+    return writes.getEntries().stream()
+        .map(WriteSet.EntryWrite::getKey)
+        .anyMatch(
+            key ->
+                sharers.isShared(key)
+                    || sharers.isShared(new EntryKey(key.directoryId(), Name.LISTING)));
+  }
+
+  private void invalidateSharers(WriteSet writes, Lock.@Nullable Mode mode) {
     WaitList invalidation = null;
     for (WriteSet.EntryWrite write : writes.getEntries()) {
       if (write.reachable()) {
@@ -66,16 +93,19 @@ final class LockSet {
     holder.awaitIfPresent(invalidation);
   }
 
-  /**
-   * Suspends while a client cache has a grant that {@code writes} outdate (M1). Sharers keep their
-   * copies meanwhile, so a frozen client delays the write and not the traffic below the entry.
-   */
-  private void invalidateGrants(WriteSet writes) {
+  /** Returns the list in which to wait for the grants that {@code writes} outdate (M1), or null. */
+  @Nullable WaitList invalidateGrants(WriteSet writes) {
     GrantTable grants = partition.getGrants();
     holder.awaitIfPresent(grants.findTakeoverQueue());
-    WaitList invalidation =
-        grants.invalidateWrites(
-            writes, holder.getCacheRequest(), holder.getRequestClass() == RequestClass.PEER);
+    return grants.invalidateWrites(
+        writes, holder.getCacheRequest(), holder.getRequestClass() == RequestClass.PEER);
+  }
+
+  /**
+   * Suspends on any {@code invalidation}. Sharers keep their copies meanwhile, so a frozen client
+   * delays the write and not the traffic below the entry.
+   */
+  private void awaitGrants(WriteSet writes, @Nullable WaitList invalidation) {
     if (invalidation == null) {
       return;
     }
