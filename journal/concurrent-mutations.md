@@ -59,3 +59,40 @@ A rename between partitions was a series: the invalidation of the source's grant
 An intent that the coordinator may commit blocks its readers. So a source that still waits for a cache at that time aborts the step, and a frozen mount delays no reader.
 
 The lookup of the destination runs under that lock too. It missed, because a directory that one mount writes and another reads counted as hot for both. Its only writer now gets its ranges, which cost that writer nothing.
+
+## What each change gained
+
+Nine instances on 32 cores, with the timers. Each change was switched off alone for 3 s, in two warm clusters. Two passes of the same code differ by up to 5%.
+A third cluster lost a third of its CPU time to the host, and is omitted. The switches `Recall` and `Read first` were on, and are described below.
+
+| | Tasks a second | The rename between directories, ms |
+|---|---|---|
+| **All changes** | 99, 104; 109, 108 | 7.6, 7.2; 6.8, 6.8 |
+| None | 90; 92 | 10.1; 9.2 |
+| Without the publication before a write returns | 94; 97 | 9.4; 9.2 |
+| Without the selection of removals | 100; 107 | 7.0; 6.7 |
+| Without the overlap of a step | 104; 111 | 8.5; 8.4 |
+| Without the ranges of a sole writer | 97; 109 | 7.6; 7.2 |
+| Without `Recall` | 103; 104 | 7.0; 6.9 |
+| Without `Read first` | 99; 111 | 7.5; 6.7 |
+| Without the request loop's spin | 108; 113 | 7.1; 6.8 |
+| Without the four pacers | 104; 114 | 7.0; 6.6 |
+
+Only the first change gains beyond the noise by itself. A change now waits 0.1 ms for other files instead of 3, but a task's ten writes take 48 ms, where its writes and closes took 27.
+**The selection of removals gained far less than the 30 ms that the timer had shown.** The overlap does not raise the rate yet, but without it the rename lock would be busy for 93% of the time.
+
+On a new cluster, from the 10th to the 30th second, the rate rose from 74 and 80 to 96. With the default fleet, whose training ran during the first seconds, one run had 87.
+Mounts with `CompileThresholdScaling=0.2` and the parallel collector had 101 in one run. The first 10 s run at half the rate in every variant.
+
+- **The spin** took 8% of the mounts' CPU time, and keeps the other threads from reading. It now runs only beside at most three callbacks. That rule was not timed; the row above is its bound.
+- **`Recall`** invalidated a small directory as a whole at the second change that its holder had not asked about. Of a task's 35 mutations only 10 then waited for an invalidation, but the rate did not change. It was removed.
+- **`Read first`** made a thread read the device once before it waits in epoll. It was removed.
+
+## What remains
+
+**The target of 130 is missed.** A warm task takes 305 ms: 36 mutations of 4.5 ms, 33 misses of 1.8 ms, and 7 ms at guarded names. A commit takes 1.7 ms, against 0.9 on an idle cluster.
+
+- An `rmdir` of a directory whose children are in another partition takes 7 ms, probably for the commit that proves it empty (L7).
+- A miss of a directory's time precedes the miss of the name in it: 13 for each task.
+- The mounts' profile is flat. The largest parts are the waits in epoll with 12%, and the callers' groups from `/proc` with 6%.
+- The worst-window p99 of writing calls did not improve. It was 61 to 76 ms in runs that include the cold first 10 s, and 97 ms with the default fleet.

@@ -21,7 +21,7 @@ Three mounts alternated on four shared cores, with 10,000 refused `getxattr` cal
 | 300 µs between calls | 89, 94, 83 | 86, 86, 93 | 79, 81, 84 |
 | The mount's CPU time for each, in round 4 | 40 | 54 | 50 |
 
-So the spin costs CPU time only while a caller waits for the mount anyway.
+So the spin costs CPU time only while a caller waits for the mount anyway. [Concurrent callers](concurrent-mutations.md#what-each-change-gained) are faster without it.
 
 ## Options that lost
 

@@ -30,6 +30,12 @@ final class RequestLoop {
 
   private static final long SPIN_NANOS = 100_000;
 
+  /**
+   * Beside more running callbacks, the callers are concurrent, and a spin only delays the requests
+   * that arrive together. A serial caller has a few in the background, such as releases.
+   */
+  private static final int MAX_BUSY_COUNT_FOR_SPIN = 3;
+
   /** After n consecutive spins without a request, 2^n / 4 spins are skipped. */
   private static final int MAX_BACKOFF_EXPONENT = 8;
 
@@ -181,7 +187,8 @@ final class RequestLoop {
 
   /** Returns the result of {@link #receiver}. */
   private int spinForRequest(MemorySegment buffer) {
-    if (!spinLock.tryLock()) {
+    if (threadCount.get() - idleThreadCount.get() > MAX_BUSY_COUNT_FOR_SPIN
+        || !spinLock.tryLock()) {
       return NO_REQUEST;
     }
     try {
