@@ -37,3 +37,36 @@ CPU time is from each thread's `schedstat`, and packets are from `ss`. Each colu
 - **A build's first cluster has no training**, and was still compiling on five cores 80 s after its start. That is unchanged. `cluster up` could wait for the AOT cache, but that takes 25 s here and minutes on a busy machine.
 
 af1979db's worst window was not better on this machine: each freeze slowed it for four seconds.
+
+## After the shorter training and the loop's new budget
+
+Three runs of the standard burst to 100,000 operations/s, on a machine that lost under 2 core-seconds per run, with the AOT cache recorded first. They did not alternate with the earlier commit, and the burst above was shorter.
+
+| | Runs |
+|---|---|
+| Worst-window p99, ms | 11 / 30, 22 / 51, 17 / 42 |
+| Read p50, ms | 0.65, 0.63, 0.64 |
+| CPU per operation, µs | 177, 172, 173 |
+| Reads above 10 ms in the second of each freeze, thousands | 1, 3; 5, 4; 4, 6 |
+| Saturated afterwards, thousand operations/s | 314, 326 |
+
+All trainings had ended 24 to 27 s after the start, instead of 40. The loops need 75 to 77 µs at the peak, as before, so the shorter training compiles as well.
+
+The saturated rate is below the 382,000 above, with 9 to 10 µs in the compilers instead of 3. Probably the three kills leave fewer than 16 trained processes, so that the fleet grows by cold starts. That was not tested.
+
+### Policies that alternated within a run
+
+Three more runs held 100,000 operations/s, changed the policy every 5 s, and froze an instance for 0.7 s under each. The fleets grew from 10 or 13 instances to 13 to 15. A star marks a run's first freeze.
+
+| Policy | Reads above 10 ms per freeze, thousands | µs: loops; coordinators | p50, ms |
+|---|---|---|---|
+| Resumed tasks always go first | 11.1\*, 4.1, 3.4, 2.7, 16.2\*, 2.3 | 83 to 89; 14 to 18 | 0.62 to 0.65 / 5.1 to 5.3 |
+| **[They yield during a burst](loop-scheduler.md#bursts-of-resumed-tasks)** | 5.6, 2.3, 12.4, 4.1, 3.3, 4.3 | 81 to 85; 13 to 18 | 0.60 to 0.75 / 5.0 to 5.8 |
+| That, and a local packet's charge of 70 µs instead of 25 | 5.7, 3.3, 4.9, 3.3, 4.1, 3.6 | 77 to 83; 12 to 15 | 1.12 to 1.32 / 5.5 to 6.6 |
+| That, and 4,000 queries/s for the instances only | 2.7, 1.9, 7.1\*, 3.1, 2.8, 2.2 | 74 to 78; 10 to 12 | 0.61 to 0.63 / 6.2 to 6.4 |
+
+- **This does not establish the scheduler's own gain.** A run's first freeze is the worst, and the later ones hit a larger fleet. The evidence for it is indirect: ten instances had [10,000 to 15,000](control-loop.md#what-a-fault-costs) slow reads per freeze, and now have 1,000 to 6,000.
+- A higher charge doubles a read's p50 for about 6 µs.
+- Fewer queries of the instances save about 13 µs for 1 ms per write. They would also delay every read of a client that is not busy, such as a mount, so the rate stays. Pacing only the rounds that mutations alone wait for was not built.
+
+An earlier attempt at this comparison lost 14 to 45% of its CPU time to the host. Bursts to 100,000 operations/s then built backlogs of 11 to 37 s, while trainings continued beside the load. Spares still do not end a training when the fleet becomes busy.

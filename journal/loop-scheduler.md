@@ -29,3 +29,13 @@ On 16 virtual machines, two bursts of its first version (af1979db) to 62,500 ope
 
 The scheduler runs resumed tasks a little earlier in an iteration, which changes every simulated schedule. No scenario then showed the [livelock of wounded moves](bug-wounded-moves-livelock.md)
 when its fix was removed, so `OperationExecutorTest` now wounds a queued task directly.
+
+## Bursts of resumed tasks
+
+While resumed tasks were queued, a slice ran one request per 5 ms. That is right in an overload, but a takeover gives each survivor about 55 ms of reruns at once, and nearly every read of the fleet then waited for them.
+
+| Option | Verdict |
+|---|---|
+| End the slice at the first request that suspends | Rejected on paper. After a takeover that is every seventh, and a loop receives 55 in 5 ms |
+| Requests always go first | Rejected on paper. Cold reads are cheap to start, so their reruns would queue without bound, in front of operations that hold locks |
+| **1 ms for resumed tasks and up to 3 ms for requests, until a backlog is 200 ms old** | Chosen. Its [measurement](against-af1979db.md#policies-that-alternated-within-a-run) does not isolate the gain |
