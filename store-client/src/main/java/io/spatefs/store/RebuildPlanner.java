@@ -90,7 +90,7 @@ public final class RebuildPlanner {
                         shard.shard(),
                         source,
                         targets.stream()
-                            .filter(target -> hasRoom(target, requiredBytes))
+                            .filter(target -> hasRoom(target, shard.shard(), requiredBytes))
                             .toList()));
     if (move.isEmpty()) {
       descriptions.add(
@@ -127,12 +127,20 @@ public final class RebuildPlanner {
             replica -> replica.getRole() == ReplicaStatus.Role.FAILED || replica.getDiskStalled());
   }
 
-  /** The node's own replicas need as much again as their tables, for compactions. */
-  private boolean hasRoom(String address, long requiredBytes) {
+  /**
+   * The node's other replicas need as much again as their tables, for compactions. What it has of
+   * {@code shard}, such as an interrupted copy, is part of {@code requiredBytes}.
+   */
+  private boolean hasRoom(String address, int shard, long requiredBytes) {
     StoreNodeStatus node = getNode(address);
-    long tableBytes = node.getReplicasList().stream().mapToLong(ReplicaStatus::getTableBytes).sum();
-    return node.getFreeDiskBytes() - tableBytes - plannedBytes.getOrDefault(address, 0L)
-        >= requiredBytes + RESERVED_BYTES;
+    long availableBytes = node.getFreeDiskBytes() - plannedBytes.getOrDefault(address, 0L);
+    for (ReplicaStatus replica : node.getReplicasList()) {
+      availableBytes +=
+          replica.getShard() == shard
+              ? replica.getDownloadBytes() + replica.getTableBytes() + replica.getLogBytes()
+              : -replica.getTableBytes();
+    }
+    return availableBytes >= requiredBytes + RESERVED_BYTES;
   }
 
   private StoreNodeStatus getNode(String address) {

@@ -36,10 +36,12 @@ public record ShardView(
   /** Returns the voters of the newest configuration, and the nodes that are joining. */
   public List<StoreMember> getMembers() {
     Stream<StoreMember> joining =
-        replicas.values().stream()
-            .filter(ReplicaStatus::hasJoiningMember)
-            .map(ReplicaStatus::getJoiningMember);
+        replicas.values().stream().flatMap(replica -> findJoiningMember(replica).stream());
     return Stream.concat(listVoters(getNewestReplica()).stream(), joining).distinct().toList();
+  }
+
+  static Optional<StoreMember> findJoiningMember(ReplicaStatus replica) {
+    return replica.hasJoiningMember() ? Optional.of(replica.getJoiningMember()) : Optional.empty();
   }
 
   /** Returns the new and the old voters that {@code replica} knows. */
@@ -84,6 +86,20 @@ public record ShardView(
         .anyMatch(
             replica ->
                 replica.getShard() == shard && replica.getRole() == ReplicaStatus.Role.FAILED);
+  }
+
+  /**
+   * Returns whether {@code voter} should not lead, because a member may need its leader's snapshot,
+   * and the rows of {@code voter} are damaged.
+   */
+  public boolean blocksCopy(StoreMember voter) {
+    return (!isHealthy() || getMembers().size() > getVoterAddresses().size())
+        && nodes
+            .getOrDefault(voter.getAddress(), StoreNodeStatus.getDefaultInstance())
+            .getScan()
+            .getDamagesList()
+            .stream()
+            .anyMatch(damage -> damage.getFile().getShard() == shard && damage.getRepairable());
   }
 
   /** Returns this view with the failed replicas whose nodes can still read their logs. */

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Sends admin requests to store nodes, and discovers nodes from their replies. Thread-safe. */
 public final class StatusPoller {
@@ -89,7 +90,11 @@ public final class StatusPoller {
               reply -> {
                 reply.stream()
                     .flatMap(node -> node.getReplicasList().stream())
-                    .flatMap(replica -> ShardView.listVoters(replica).stream())
+                    .flatMap(
+                        replica ->
+                            Stream.concat(
+                                ShardView.listVoters(replica).stream(),
+                                ShardView.findJoiningMember(replica).stream()))
                     .forEach(member -> pollNode(member.getAddress(), request, replies));
                 reply.ifPresent(
                     node ->

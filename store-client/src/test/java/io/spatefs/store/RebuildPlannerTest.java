@@ -84,6 +84,20 @@ class RebuildPlannerTest {
     assertThat(listTargets()).containsExactly("d1");
   }
 
+  /** The leader's invitation has expired while the target was down. */
+  @Test
+  void interruptedCopyDoesNotCountAgainstTheRoomOfItsTarget() {
+    addShard("a1", "b1");
+    getNode("d1").setFreeDiskBytes(2 * GIBIBYTE).addReplicasBuilder();
+    assertThat(listTargets()).containsExactly("-");
+
+    getNode("d1").getReplicasBuilder(0).setDownloadBytes(GIBIBYTE / 2);
+    assertThat(listTargets()).containsExactly("d1");
+
+    getNode("d1").getReplicasBuilder(0).clearDownloadBytes().setTableBytes(GIBIBYTE);
+    assertThat(listTargets()).containsExactly("d1");
+  }
+
   @Test
   void bothOtherVotersMustBeCurrentAndAgree() {
     addShard("a1", "b1");

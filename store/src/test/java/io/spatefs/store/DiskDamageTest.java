@@ -23,7 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One file of node 0 is damaged. Its replica must fail and name the damage. */
+/** One file of node 0 is damaged. The node must name the damage, and must not spread it. */
 class DiskDamageTest {
   @TempDir private Path directory;
   @AutoClose private TestCluster cluster;
@@ -34,7 +34,12 @@ class DiskDamageTest {
   void startCluster() throws IOException {
     cluster =
         new TestCluster(
-            directory, 3, "partition.count=2", "store.shard.count=1", "store.snapshot.mib=1");
+            directory,
+            3,
+            "partition.count=2",
+            "store.shard.count=1",
+            "store.snapshot.mib=1",
+            "store.rebuild.delay=1s");
     cluster.startInProcess(0, 1, 2);
     new Random(1).nextBytes(value);
     for (int partition = 0; partition < 2; partition++) {
@@ -112,20 +117,41 @@ class DiskDamageTest {
     assertThatThrownBy(() -> cluster.startInProcess(0)).hasMessageContaining(file.toString());
   }
 
-  @Test
-  void corruptTableFileIsNotCopiedToANewReplica() throws IOException {
-    cluster.waitUntilHealthy();
+  private void corruptTableFiles() throws IOException {
     for (Path file : listSnapshotFiles("*.sst")) {
       flipBit(file, content -> content.length() / 2);
     }
+  }
+
+  private void assertRowsAreIntact(String address) {
+    var read = StoreOperation.newBuilder().setRead(BlockingStore.createScan(0, 1, 1));
+    TestCluster.pollUntil(
+        "the new replica answers", () -> cluster.executeOnNode(address, read).hasRows());
+    assertThat(cluster.executeOnNode(address, read).getRows().getValuesList())
+        .hasSize(3)
+        .containsOnly(ByteString.copyFrom(value));
+  }
+
+  @Test
+  void corruptTableFileIsNotCopiedToANewReplica() throws IOException {
+    cluster.waitUntilHealthy();
+    corruptTableFiles();
     cluster.startInProcess(3);
     String target = cluster.getAddress(3);
     new ReplicaMover(cluster.getAdmin(), _ -> {}).replaceNode(cluster.getAddress(2), target);
-    var read = StoreOperation.newBuilder().setRead(BlockingStore.createScan(0, 1, 1));
-    TestCluster.pollUntil(
-        "the new replica answers", () -> cluster.executeOnNode(target, read).hasRows());
-    assertThat(cluster.executeOnNode(target, read).getRows().getValuesList())
-        .hasSize(3)
-        .containsOnly(ByteString.copyFrom(value));
+    assertRowsAreIntact(target);
+  }
+
+  /**
+   * If the leader failed, it would wait for the lost node, and leave the shard without a quorum.
+   */
+  @Test
+  void rebuildCopiesFromTheFollowerOfADamagedLeader() throws IOException {
+    cluster.waitUntilHealthy();
+    cluster.stopNodes(2);
+    corruptTableFiles();
+    cluster.startInProcess(3);
+    cluster.waitUntil(StoreStatus::isHealthy);
+    assertRowsAreIntact(cluster.getAddress(3));
   }
 }

@@ -22,10 +22,15 @@ class RebuildTest {
   @AutoClose private TestCluster cluster;
 
   private void createCluster() throws IOException {
+    createCluster(5);
+  }
+
+  /** {@code store.addresses} has only the first {@code listedNodeCount} nodes. */
+  private void createCluster(int listedNodeCount) throws IOException {
     cluster =
         new TestCluster(
             directory,
-            5,
+            listedNodeCount,
             "partition.count=" + (CommitLoad.PARTITION_COUNT + 1),
             "store.shard.count=1",
             "store.snapshot.mib=1",
@@ -124,6 +129,17 @@ class RebuildTest {
 
     waitForVoters(0, 1, 4);
     load.verifyReplicas();
+  }
+
+  @Test
+  void statusShowsTheCopyToAnUnlistedNode() throws IOException {
+    createCluster(3);
+    cluster.startInProcess(0, 1, 2, 4);
+    CommitLoad load = startSlowRebuild(20);
+
+    String expected = "is being rebuilt on " + cluster.getAddress(4);
+    cluster.waitUntil(status -> status.describeProblems().toString().contains(expected));
+    load.stopCommits();
   }
 
   @Test

@@ -22,7 +22,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -54,6 +56,7 @@ public final class RaftRuntime implements AutoCloseable {
   private final SegmentLogStorage logStorage;
   private final RaftNode node;
   private volatile CompletableFuture<RaftMessage> pendingSnapshotRead = new CompletableFuture<>();
+  private final Set<String> suspectFileNames = ConcurrentHashMap.newKeySet();
   private final RateLimiter rebuildLimiter;
   private volatile String rateLimitedAddress = "";
   private volatile boolean closed;
@@ -236,10 +239,18 @@ public final class RaftRuntime implements AutoCloseable {
         rebuildLimiter.acquire(response.getSnapshotChunk().getData().size());
       }
       return response;
-    } catch (IOException e) {
-      failureListener.accept(e);
+    } catch (IOException _) {
+      // A peer needs a copy when the shard is short of replicas, so this one must stay in service.
+      suspectFileNames.add(request.getSnapshotRead().getFileName());
       return RaftNode.createRefusal(request);
     }
+  }
+
+  /** Returns the snapshot files that could not be sent intact since the previous call. */
+  public List<String> drainSuspectFileNames() {
+    List<String> names = List.copyOf(suspectFileNames);
+    names.forEach(suspectFileNames::remove);
+    return names;
   }
 
   /** Runs on the loop. A reopened replica must not count what its predecessor was promised. */
@@ -280,7 +291,10 @@ public final class RaftRuntime implements AutoCloseable {
   public ReplicaStatus.Builder getStatus() {
     ReplicaStatus.Builder status = context.loop().callAndWait(node::getStatus);
     lostVoterTracker.updateStatus(status);
-    return status.setShard(shard).setLogBytes(logStorage.getUsedBytes());
+    return status
+        .setShard(shard)
+        .setLogBytes(logStorage.getUsedBytes())
+        .setDownloadBytes(snapshots.getDownloadBytes());
   }
 
   /** Returns the last index that the log had synced when the replica was closed. */

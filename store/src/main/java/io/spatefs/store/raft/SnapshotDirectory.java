@@ -31,6 +31,7 @@ final class SnapshotDirectory implements SnapshotStorage {
   private final SnapshotDownloader downloader;
   private final SnapshotVerifier verifier;
   private volatile SnapshotManifest manifest;
+  private volatile long downloadBytes;
 
   SnapshotDirectory(
       Path root,
@@ -45,6 +46,22 @@ final class SnapshotDirectory implements SnapshotStorage {
     DurableFiles.createDirectory(root);
     manifest = readLatestManifest(root);
     deleteObsoleteDirectories();
+    measureDownload();
+  }
+
+  private void measureDownload() throws IOException {
+    long byteCount = 0;
+    if (Files.exists(downloader.directory())) {
+      for (Path file : MoreFiles.listFiles(downloader.directory())) {
+        byteCount += Files.size(file);
+      }
+    }
+    downloadBytes = byteCount;
+  }
+
+  /** Returns the size of what the last interrupted download has left. Thread-safe. */
+  long getDownloadBytes() {
+    return downloadBytes;
   }
 
   /** Returns an empty manifest if {@code root} has no snapshot. */
@@ -147,7 +164,9 @@ final class SnapshotDirectory implements SnapshotStorage {
   @Override
   public boolean downloadSnapshot(StoreMember source, long minIndex) throws IOException {
     SnapshotManifest downloaded = downloader.downloadFiles(source, minIndex);
-    if (downloaded != null) {
+    if (downloaded == null) {
+      measureDownload();
+    } else {
       publishSnapshot(root.resolve(DOWNLOAD_DIRECTORY), downloaded);
     }
     return downloaded != null;
@@ -156,6 +175,7 @@ final class SnapshotDirectory implements SnapshotStorage {
   private void publishSnapshot(Path staging, SnapshotManifest published) throws IOException {
     DurableFiles.renamePath(staging, getDirectory(published.getPosition().getIndex()));
     manifest = published;
+    downloadBytes = 0;
     deleteObsoleteDirectories();
   }
 

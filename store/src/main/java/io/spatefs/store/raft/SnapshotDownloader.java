@@ -103,7 +103,7 @@ record SnapshotDownloader(Path directory, SnapshotVerifier verifier, Source sour
           file.getName(),
           member.getAddress(),
           e.getMessage());
-      // The source fails only if its own file is corrupt, and the next leader sends another one.
+      // If its own file is corrupt, the source hands over to a leader that sends another one.
       source.readSnapshot(member, read.setVerify(true).build());
       return false;
     }

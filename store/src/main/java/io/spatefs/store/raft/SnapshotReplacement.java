@@ -43,7 +43,7 @@ public final class SnapshotReplacement {
   }
 
   private RaftMessage readSnapshot(RaftMessage.SnapshotRead.Builder read) {
-    // The source would fail if its file is corrupt, and leave the shard with one intact replica.
+    // The next attempt uses another source, so this one need not verify its file.
     copyCorrupt |= read.getVerify();
     var response = new CompletableFuture<RaftMessage>();
     pendingRead = response;

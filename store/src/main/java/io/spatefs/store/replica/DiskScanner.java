@@ -143,8 +143,17 @@ public final class DiskScanner implements AutoCloseable {
             .build();
   }
 
-  /** Drops the findings of deleted files, and verifies those of a reopened replica again. */
+  /**
+   * Verifies the files that a peer could not copy. Drops the findings of deleted files, and
+   * verifies those of a reopened replica again.
+   */
   private void reviewFindings() {
+    replicas.forEachReplica(
+        (shard, replica) ->
+            replica
+                .getRaft()
+                .drainSuspectFileNames()
+                .forEach(name -> verifyFile(createFile(shard, name), null)));
     findings.forEach(
         (file, finding) -> {
           ShardReplica replica = replicas.findReplica(file.getShard());

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,24 +58,41 @@ class SnapshotDirectoryTest {
    * Opens the target anew. If {@code interrupted}, the download fails inside its third table file.
    */
   private boolean downloadSnapshot(boolean interrupted) throws IOException {
+    return openTarget(interrupted).downloadSnapshot(PEER, 1);
+  }
+
+  private SnapshotDirectory openTarget(boolean interrupted) throws IOException {
     requestedNames.clear();
     return new SnapshotDirectory(
-            directory.resolve("target"),
-            VERIFIER,
-            (_, read) -> {
-              if (read.getFileName().endsWith(".sst")) {
-                requestedNames.add(read.getFileName());
-              }
-              try {
-                return interrupted && requestedNames.size() == 3 && read.getOffset() > 0
-                    ? RaftMessage.getDefaultInstance()
-                    : source.readSnapshot(read);
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              }
-            },
-            (_, _) -> {})
-        .downloadSnapshot(PEER, 1);
+        directory.resolve("target"),
+        VERIFIER,
+        (_, read) -> {
+          if (read.getFileName().endsWith(".sst")) {
+            requestedNames.add(read.getFileName());
+          }
+          try {
+            return interrupted && requestedNames.size() == 3 && read.getOffset() > 0
+                ? RaftMessage.getDefaultInstance()
+                : source.readSnapshot(read);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        (_, _) -> {});
+  }
+
+  @Test
+  void interruptedDownloadIsMeasuredUntilItIsComplete() throws IOException {
+    saveSnapshot(1, "a");
+    SnapshotDirectory target = openTarget(true);
+    assertThat(target.downloadSnapshot(PEER, 1)).isFalse();
+    long byteCount = target.getDownloadBytes();
+    assertThat(byteCount).isGreaterThan(2L * createContent("a").length());
+
+    target = openTarget(false);
+    assertThat(target.getDownloadBytes()).isEqualTo(byteCount);
+    assertThat(target.downloadSnapshot(PEER, 1)).isTrue();
+    assertThat(target.getDownloadBytes()).isZero();
   }
 
   @ParameterizedTest
