@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,17 +96,26 @@ class MembershipTest {
     byte[] value = new byte[200_000];
     new Random(1).nextBytes(value);
     loadTableFile(0, value);
-    String address = cluster.getAddress(2);
     var readState = StoreOperation.newBuilder().setReadState(true);
     TestCluster.pollUntil(
         "the row is applied",
-        () -> cluster.executeOnNode(address, readState).getState().getSequence() == 1);
-    Path shardDirectory = cluster.getDataDirectory(2).resolve("shard-0");
-    try (var tableFiles = Files.newDirectoryStream(shardDirectory.resolve("rows"), "*.sst");
-        var file = new RandomAccessFile(tableFiles.iterator().next().toFile(), "rw")) {
-      file.seek(file.length() / 2);
-      file.writeLong(0);
+        () ->
+            IntStream.range(0, 3)
+                .mapToObj(cluster::getAddress)
+                .allMatch(
+                    node -> cluster.executeOnNode(node, readState).getState().getSequence() == 1));
+    // With intact rows on a peer, the replica would be repaired. The logs stay intact.
+    for (int node = 0; node < 3; node++) {
+      try (var tableFiles =
+              Files.newDirectoryStream(
+                  cluster.getDataDirectory(node).resolve("shard-0/rows"), "*.sst");
+          var file = new RandomAccessFile(tableFiles.iterator().next().toFile(), "rw")) {
+        file.seek(file.length() / 2);
+        file.writeLong(0);
+      }
     }
+    String address = cluster.getAddress(2);
+    Path shardDirectory = cluster.getDataDirectory(2).resolve("shard-0");
 
     var read = StoreOperation.newBuilder().setRead(BlockingStore.createScan(0, 1, 1));
     assertThat(cluster.executeOnNode(address, read).hasRows()).isFalse();
