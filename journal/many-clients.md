@@ -11,3 +11,5 @@
 4. What does the loss of a zone cost at that rate? On one machine the lost third's cores go to the survivors, and nothing is lost silently below TCP.
 
 A quarter of the size goes first, since it already shows the cost of each client, and whether a mount works on these machines.
+
+5. In the first quarter, the loops were 97% busy with 250 clients, and the fleet stayed at one instance per machine although half of the cores were idle. Do more instances help, or are the machines' tunnels the limit?
