@@ -119,8 +119,10 @@ and an ordinary user's first call got `EACCES`, in 4 of about 200 scripts on an 
 | `ESTALE` for a request that an invalidation has overtaken | `fstat` is not repeated, and the invalidation can also follow the reply. |
 | No timeout for new permissions until a reply with them is applied, and no invalidation without a timeout to end | Chosen. It costs one `GETATTR` for each change of permissions, and saves repeated notifications. |
 
-That leaves a guard that starts during the first walk after another client's `chmod`, and a first reply that was itself voided, followed by a second race. Neither has been seen.
-Closing them needs the time at which the kernel sent a request, or a guard that skips its invalidation in the same way.
+A guard at first still invalidated without a timeout to end. It now skips that too, so a grant checks for guards again after it is counted.
+
+Two cases are left, which only `KernelCacheTest` has shown. A first reply that was itself voided counts as applied, so a second race can void the next; closing that needs the time at which the kernel sent a request.
+And a timeout that expired with the lease still counts as running, so the next change sends an invalidation.
 
 ## Absent names
 

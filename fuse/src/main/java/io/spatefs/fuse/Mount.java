@@ -6,6 +6,7 @@ import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.fuse.cache.AppliedReplies;
 import io.spatefs.fuse.cache.DeadlineTimer;
+import io.spatefs.fuse.cache.KernelAttributes;
 import io.spatefs.fuse.cache.KernelCache;
 import io.spatefs.fuse.cache.KernelNames;
 import io.spatefs.fuse.fence.LockSessions;
@@ -137,7 +138,12 @@ final class Mount {
     DeadlineTimer deadlineTimer = new DeadlineTimer(cacheExecutor, System::nanoTime);
     observer = RequestObserver.combine(directoryMoves, appliedReplies);
     KernelNames kernelNames =
-        new KernelNames(kernel, appliedReplies, deadlineTimer, System::nanoTime);
+        new KernelNames(
+            kernel,
+            new KernelAttributes(kernel, inodes)::revokeDirectoryGrants,
+            appliedReplies,
+            deadlineTimer,
+            System::nanoTime);
     kernelCache =
         new KernelCache(
             kernel,

@@ -47,6 +47,7 @@ public final class KernelCache implements CacheListener {
   private final Kernel kernel;
   private final Identities identities;
   private final InodeTable inodes;
+  private final KernelAttributes attributes;
   private final KernelNames names;
   private final AppliedReplies replies;
   private final DeadlineTimer timer;
@@ -66,6 +67,7 @@ public final class KernelCache implements CacheListener {
     this.kernel = kernel;
     this.identities = identities;
     this.inodes = inodes;
+    attributes = new KernelAttributes(kernel, inodes);
     this.names = names;
     this.replies = replies;
     this.clockNanos = clockNanos;
@@ -159,7 +161,7 @@ public final class KernelCache implements CacheListener {
       CallingThread thread, Inode inode, boolean listed, Supplier<Export> answer) {
     if (!confirmPermissions(thread, inode, listed)
         || !isCacheable(inode)
-        || (inode.isDirectory() && needsRequestPerWalk(inode))) {
+        || needsRequestPerWalk(inode)) {
       return OptionalLong.empty();
     }
     try (Export export = answer.get()) {
@@ -175,7 +177,8 @@ public final class KernelCache implements CacheListener {
       long deadlineNanos = export.getDeadlineNanos();
       inode.cacheState.attributeGrantCount.incrementAndGet();
       var _ = enforceDeadline(thread, inode, listed, deadlineNanos).thenRun(endWatch.get());
-      return OptionalLong.of(deadlineNanos);
+      // A guard that began before the increment has sent no invalidation.
+      return needsRequestPerWalk(inode) ? OptionalLong.empty() : OptionalLong.of(deadlineNanos);
     }
   }
 
@@ -227,11 +230,7 @@ public final class KernelCache implements CacheListener {
 
   /** An inode that the kernel lacks is either about to be forgotten, or in an unapplied reply. */
   private CompletableFuture<Void> invalidateAttributes(Inode inode) {
-    long grantCount = inode.cacheState.attributeGrantCount.get();
-    if (inode.cacheState.revokedGrantCount.get() == grantCount
-        || kernel.invalidateAttributes(inode.getId())
-        || inodes.findInode(inode.getId()) != inode) {
-      inode.cacheState.revokedGrantCount.accumulateAndGet(grantCount, Math::max);
+    if (attributes.tryRevokeGrants(inode)) {
       return CompletableFuture.completedFuture(null);
     }
     return CompletableFuture.completedFuture(inode)
@@ -273,9 +272,9 @@ public final class KernelCache implements CacheListener {
         && !(inode.isOpen() && (inode.cacheState.isStale() || inode.writers.hasWriter()));
   }
 
-  private boolean needsRequestPerWalk(Inode directory) {
-    return names.hasGuardedNames(directory.getId())
-        || hasUnreachableNames(directory, directory.getId());
+  private boolean needsRequestPerWalk(Inode inode) {
+    return inode.isDirectory()
+        && (names.hasGuardedNames(inode.getId()) || hasUnreachableNames(inode, inode.getId()));
   }
 
   private boolean hasUnreachableNames(Inode directory, long nodeId) {

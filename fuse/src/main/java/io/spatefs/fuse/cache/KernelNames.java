@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -39,6 +40,7 @@ public final class KernelNames {
   static final int MAX_NAME_COUNT = 250_000;
 
   private final Kernel kernel;
+  private final LongConsumer attributeRevoker;
   private final AppliedReplies replies;
   private final DeadlineTimer timer;
   private final LongSupplier clockNanos;
@@ -76,10 +78,16 @@ public final class KernelNames {
     }
   }
 
+  /** {@code attributeRevoker} ends the timeout of the attributes of a directory's node id. */
   public KernelNames(
-      Kernel kernel, AppliedReplies replies, DeadlineTimer timer, LongSupplier clockNanos) {
+      Kernel kernel,
+      LongConsumer attributeRevoker,
+      AppliedReplies replies,
+      DeadlineTimer timer,
+      LongSupplier clockNanos) {
     this.timer = timer;
     this.kernel = kernel;
+    this.attributeRevoker = attributeRevoker;
     this.replies = replies;
     this.clockNanos = clockNanos;
   }
@@ -391,7 +399,7 @@ public final class KernelNames {
         parentNodeIds.add(name.parentNodeId);
       }
     }
-    parentNodeIds.forEach(kernel::invalidateAttributes);
+    parentNodeIds.forEach(attributeRevoker::accept);
   }
 
   private synchronized void startNotifications(List<CachedName> names) {

@@ -19,6 +19,7 @@ import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -42,10 +43,16 @@ class KernelCacheTest {
           Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory()),
           clockNanos::get);
   private final AppliedReplies replies = new AppliedReplies(clockNanos::get, (_, _) -> false);
-  private final KernelNames names = new KernelNames(kernel, replies, timer, clockNanos::get);
   private final InodeTable inodes =
       new InodeTable(
           createSnapshot(RecordKeys.ROOT_ID, EntryType.DIRECTORY, 0755), new DirectoryNodes());
+  private final KernelNames names =
+      new KernelNames(
+          kernel,
+          new KernelAttributes(kernel, inodes)::revokeDirectoryGrants,
+          replies,
+          timer,
+          clockNanos::get);
   private final Inode directory =
       addInode(inodes.getInode(RecordKeys.ROOT_ID), 10, EntryType.DIRECTORY);
   private final Inode file = addInode(directory, 20, EntryType.FILE);
@@ -135,6 +142,68 @@ class KernelCacheTest {
   }
 
   @Test
+  void guardDoesNotVoidReplyWithNewPermissions() throws IOException {
+    grantDirectoryAndName();
+    invalidateDirectory();
+    changeDirectoryMode();
+    assertThat(cache.grantAttributes(READER, directory, this::export)).isEmpty();
+    kernel.invalidatedNodeIds.clear();
+
+    names.beginRemoval(directory.getId(), link.name()).close();
+
+    assertThat(names.hasGuardedNames(directory.getId())).isTrue();
+    assertThat(kernel.invalidatedNodeIds).isEmpty();
+  }
+
+  @Test
+  void guardThatBeginsDuringGrantLeavesNoTimeout() {
+    assertThat(cache.grantListedName(READER, link, file.getId(), this::export)).isPresent();
+    assertThat(
+            cache.grantAttributes(
+                READER,
+                directory,
+                () -> {
+                  names.beginRemoval(directory.getId(), link.name()).close();
+                  return export();
+                }))
+        .isEmpty();
+  }
+
+  /** The kernel sent the first request before the chmod's invalidation, and ignores its reply. */
+  @Test
+  @ExpectedFailure("a request does not tell whether an invalidation has overtaken it")
+  void replyWithNewPermissionsIsNotVoidedAfterVoidedReply() throws IOException {
+    grantDirectoryAndName();
+    replies.observeRequest(READER, Member.GETATTR, directory.getId());
+    invalidateDirectory();
+    changeDirectoryMode();
+    var _ = cache.grantAttributes(READER, directory, this::export);
+    replies.observeRequest(READER, Member.LOOKUP, directory.getId());
+    var _ = cache.grantAttributes(READER, directory, this::export);
+    kernel.invalidatedNodeIds.clear();
+
+    invalidateDirectory();
+
+    assertThat(kernel.invalidatedNodeIds).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("a timeout that has expired without an invalidation still counts as running")
+  void replyWithNewPermissionsIsNotVoidedAfterExpiredLease() throws IOException {
+    grantDirectoryAndName();
+    replies.observeRequest(READER, Member.GETATTR, directory.getId());
+    clockNanos.addAndGet(2 * LEASE_NANOS);
+    timer.runChecks();
+    changeDirectoryMode();
+    var _ = cache.grantAttributes(READER, directory, this::export);
+    kernel.invalidatedNodeIds.clear();
+
+    invalidateDirectory();
+
+    assertThat(kernel.invalidatedNodeIds).isEmpty();
+  }
+
+  @Test
   void nothingIsGrantedWithoutWatch() {
     kernel.refusesWatches = true;
     assertThat(cache.grantAttributes(READER, file, this::export)).isEmpty();
@@ -191,9 +260,9 @@ class KernelCacheTest {
 
   @Test
   void guardedDirectoryHasNoCachedAttributes() {
-    assertThat(cache.grantListedName(READER, link, file.getId(), this::export)).isPresent();
-    assertThat(cache.grantAttributes(READER, directory, this::export)).isPresent();
+    grantDirectoryAndName();
     try (KernelNames.NameChange _ = names.beginRemoval(directory.getId(), link.name())) {
+      assertThat(kernel.invalidatedNodeIds).containsExactly(directory.getId());
       assertThat(cache.grantAttributes(READER, directory, this::export)).isEmpty();
     }
   }
@@ -203,11 +272,13 @@ class KernelCacheTest {
     assertThat(cache.grantListedName(READER, link, file.getId(), this::export)).isPresent();
     directory.updateSnapshot(
         createSnapshot(directory.getId(), EntryType.DIRECTORY, 0700), System.nanoTime());
+    // The first reply has no timeout in any case, because its permissions are new.
+    var _ = cache.grantAttributes(READER, directory, this::export);
+    replies.observeRequest(READER, Member.GETATTR, directory.getId());
     assertThat(cache.grantAttributes(READER, directory, this::export)).isEmpty();
 
     cache.dropUnreachableNames(directory, directory.getId());
     assertThat(kernel.expiredNames).containsExactly(link.name());
-    replies.observeRequest(READER, Member.GETATTR, directory.getId());
     assertThat(cache.grantAttributes(READER, directory, this::export)).isPresent();
     assertThat(cache.grantListedName(READER, link, file.getId(), this::export)).isEmpty();
   }
@@ -227,10 +298,27 @@ class KernelCacheTest {
     assertThat(cache.grantListedName(READER, link, file.getId(), this::export)).isEmpty();
   }
 
+  private void grantDirectoryAndName() {
+    assertThat(cache.grantListedName(READER, link, file.getId(), this::export)).isPresent();
+    assertThat(cache.grantAttributes(READER, directory, this::export)).isPresent();
+  }
+
+  private void changeDirectoryMode() throws IOException {
+    directory.updateSnapshot(
+        createSnapshot(directory.getId(), EntryType.DIRECTORY, 0711), System.nanoTime());
+  }
+
+  private void invalidateDirectory() {
+    invalidateEntry(RecordKeys.ROOT_ID, directory).join();
+  }
+
   private CompletableFuture<?> invalidateFile() {
+    return invalidateEntry(directory.getId(), file);
+  }
+
+  private CompletableFuture<?> invalidateEntry(long parentId, Inode inode) {
     return cache
-        .invalidate(
-            List.of(new Invalidation(directory.getId(), link.name(), file.getId(), true)), null)
+        .invalidate(List.of(new Invalidation(parentId, link.name(), inode.getId(), true)), null)
         .toCompletableFuture();
   }
 

@@ -40,7 +40,8 @@ class KernelNamesTest {
       new DeadlineTimer(
           Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory()),
           clockNanos::get);
-  private final KernelNames names = new KernelNames(kernel, replies, timer, clockNanos::get);
+  private final KernelNames names =
+      new KernelNames(kernel, kernel::invalidateAttributes, replies, timer, clockNanos::get);
 
   @Test
   void otherClientsWriteWaitsForNotification() {
