@@ -28,6 +28,8 @@ the jobs saw the empty directory. Their inputs gave `ENOENT`, and a job that may
 | Cover the dead mount | Rejected on paper: each kill adds a layer, which reappears at the unmount |
 | **Mount elsewhere, attach that beneath the dead mount, and detach the dead one** | Chosen for root. A kernel without `MOVE_MOUNT_BENEATH` gets the two calls in the other order, which was not tested |
 
+At its stop, libfuse unmounts whatever the mount point leads to. After `umount -l` and a new mount, a `SIGTERM` to the old process removed the new one. A session now first compares the topmost mount's device number with its own.
+
 ## Subdirectories
 
 | Option | Verdict |

@@ -173,6 +173,16 @@ class CommandTest(ThirdMountTest):
                 mount.terminate()
         self.assertEqual(count_mounts(mount_point), 0)
 
+    def test_stop_after_lazy_unmount_keeps_next_mount(self):
+        directory = self.start_mount()
+        mount_point = directory.parent
+        self.open_file(directory / "f", os.O_PATH)
+        subprocess.run(["umount", "--lazy", mount_point], check=True)
+        subprocess.run(["mount", "-t", "tmpfs", "next", mount_point], check=True)
+        self.mount.terminate()
+        self.mount.wait()
+        self.assertEqual(count_mounts(mount_point), 1)
+
 
 if __name__ == "__main__":
     run_tests(argument_count=4, uid=ROOT)

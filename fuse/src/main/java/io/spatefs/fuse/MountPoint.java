@@ -8,7 +8,6 @@ import io.spatefs.fuse.libfuse.FuseSession;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -29,14 +28,7 @@ record MountPoint(Path path) {
 
   /** Returns the mount of Spate that {@link #path} leads to. */
   private Optional<MountTable.Entry> findSpateMount() throws IOException {
-    List<MountTable.Entry> stack =
-        MountTable.readEntries().stream()
-            .filter(mount -> mount.mountPoint().equals(path.toString()))
-            .toList();
-    return stack.stream()
-        .filter(mount -> stack.stream().noneMatch(upper -> upper.parentId().equals(mount.id())))
-        .reduce((_, later) -> later)
-        .filter(MountTable.Entry::isSpate);
+    return MountTable.findTopmostEntry(path).filter(MountTable.Entry::isSpate);
   }
 
   /** Returns the topmost mount if it is one of Spate, and its process has not exited. */
@@ -47,9 +39,11 @@ record MountPoint(Path path) {
   /**
    * Mounts in place of a dead mount, if there is one. That stays until now, because programs would
    * take the directory below it for the namespace: they would miss files, and write to it.
+   *
+   * @param hadDeadMount whether there was one at the start, which another restart may be replacing
    */
-  FuseSession mountSession(SessionFactory factory) throws IOException {
-    if (!hasDeadMount()) {
+  FuseSession mountSession(boolean hadDeadMount, SessionFactory factory) throws IOException {
+    if (!hadDeadMount && !hasDeadMount()) {
       return mountOnDirectory(factory);
     }
     // Without the lock, one of two concurrent restarts could unmount the other's new mount.
@@ -82,6 +76,11 @@ record MountPoint(Path path) {
     Path stagingDirectory = Files.createTempDirectory("spate-mount-");
     try {
       FuseSession session = factory.mountAt(stagingDirectory);
+      // After another's unmount, the topmost mount could be the file system below the dead one.
+      if (!hasDeadMount()) {
+        session.close();
+        return mountOnDirectory(factory);
+      }
       session.replaceMount(path);
       return session;
     } finally {
