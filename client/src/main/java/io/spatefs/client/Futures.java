@@ -50,7 +50,8 @@ public final class Futures {
    * Starts an operation that parses paths, and fails it with {@code INVALID_PATH} if one is
    * invalid.
    */
-  static <T> CompletableFuture<T> catchInvalidPath(Supplier<CompletableFuture<T>> operation) {
+  public static <T> CompletableFuture<T> catchInvalidPath(
+      Supplier<CompletableFuture<T>> operation) {
     try {
       return operation.get();
     } catch (IllegalArgumentException e) {

@@ -39,10 +39,14 @@ public final class Requests {
 
   /** Asks the owner of {@code partition} for the entry counts of all its partitions. */
   public static ClientRequest.Builder countEntries(int partition) {
+    return addressPartition(partition).setCountEntries(NoArguments.getDefaultInstance());
+  }
+
+  /** Starts a request that has no path, for the owner of {@code partition}. */
+  public static ClientRequest.Builder addressPartition(int partition) {
     return ClientRequest.newBuilder()
         .setPath(SpatePath.ROOT.encode())
-        .setLocator(EntryLocator.newBuilder().setPartition(partition))
-        .setCountEntries(NoArguments.getDefaultInstance());
+        .setLocator(EntryLocator.newBuilder().setPartition(partition));
   }
 
   public static ClientRequest.Builder stat(SpatePath path) {

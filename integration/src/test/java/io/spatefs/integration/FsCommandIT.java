@@ -107,7 +107,7 @@ class FsCommandIT {
     usage.assertError(root + "/a", "permission denied");
     assertThat(usage.output()).startsWith("4\t");
     readOutput("chmod 744 ~/a");
-    runFs("du ~/a" + asAlice).assertError("hidden", "permission denied");
+    runFs("du ~/a" + asAlice).assertError(root + "/a", "permission denied");
     runFs("ls -l ~/a" + asAlice).assertError("hidden", "permission denied");
     readOutput("chmod 700 ~/a");
     assertThat(runFs("chmod -R 750 ~" + asAlice).exitStatus()).isEqualTo(1);

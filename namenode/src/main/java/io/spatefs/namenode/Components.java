@@ -31,10 +31,12 @@ import io.spatefs.namenode.txn.FragmentTimes;
 import io.spatefs.namenode.txn.ListingScheduler;
 import io.spatefs.namenode.txn.TransactionServices;
 import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.PendingRecord;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Builds the layers that run a namenode's operations, and connects the lower ones to the upper. */
 final class Components implements PeerClient, Ownership.Listener {
@@ -52,6 +54,7 @@ final class Components implements PeerClient, Ownership.Listener {
       MetadataCache cache,
       SharerRegistry sharers,
       GrantRegistry grants,
+      Supplier<ClusterSecret> secret,
       AuditLog auditLog,
       Consumer<String> logSink) {
     EventLoop loop = environment.loop();
@@ -94,6 +97,7 @@ final class Components implements PeerClient, Ownership.Listener {
             reclaimer,
             grants.getSessions(),
             fleet.getInstanceId(),
+            secret,
             auditLog);
     repairWatch = new TimeRepairWatch(environment);
     executor = new OperationExecutor(services, fleet, ownership);

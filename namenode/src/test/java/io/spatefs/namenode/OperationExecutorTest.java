@@ -25,6 +25,7 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.runtime.VirtualTimeLoop;
+import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.store.InMemoryStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,6 +79,7 @@ class OperationExecutorTest {
             new SharerRegistry(
                 loop, new Invalidator(loop, rpc, health, lease, 1, _ -> true, 0), meter, 0),
             new GrantRegistry(loop, lease, meter, 0),
+            ClusterSecret::generate,
             AuditLog.DISABLED,
             _ -> {})
         .executor;

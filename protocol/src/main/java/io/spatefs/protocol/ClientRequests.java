@@ -26,17 +26,19 @@ public final class ClientRequests {
           TEST_LOCK,
           SURVEY_PARTITIONS,
           COUNT_ENTRIES,
+          SCAN,
           LOCATE_ENTRY ->
           false;
       default -> true;
     };
   }
 
-  /** Returns whether {@code request} is the collector's, for which no user waits. */
+  /** Returns whether {@code request} is the collector's or a scan's, which yield to all others. */
   public static boolean isBackground(ClientRequestOrBuilder request) {
     return request.hasCollectGarbage()
         || request.hasListContentRecords()
-        || request.hasSurveyPartitions();
+        || request.hasSurveyPartitions()
+        || request.getScan().getCursorsCount() > 0;
   }
 
   /** Returns the handle that {@code request} has of the entry {@code id}, if it has one. */

@@ -51,6 +51,7 @@ public record Operation(
           LOCATE_ENTRY,
           SURVEY_PARTITIONS,
           COUNT_ENTRIES,
+          SCAN,
           LIST_CONTENT_RECORDS ->
           false;
       default -> reply == null || reply.getStatus() == Status.OK;

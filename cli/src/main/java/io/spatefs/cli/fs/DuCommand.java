@@ -1,10 +1,15 @@
 package io.spatefs.cli.fs;
 
+import io.spatefs.cli.Sizes;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
+import io.spatefs.client.scan.ScannedEntry;
 import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.Scans;
 import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryFilter;
+import io.spatefs.protocol.wire.ScanRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,7 +20,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "du", description = "Sums the sizes of files by directory, in KiB rounded up.")
-final class DuCommand extends OperandCommand {
+final class DuCommand extends ScanCommand {
   @Option(
       names = {"-s", "--summarize"},
       description = "Prints only the total of each PATH.")
@@ -45,11 +50,23 @@ final class DuCommand extends OperandCommand {
   @Option(names = "--inodes", description = "Counts entries instead of bytes.")
   boolean inodes;
 
+  @Option(
+      names = {"-c", "--total"},
+      description = "Prints the sum of all PATHs last.")
+  boolean printsTotal;
+
+  @Option(
+      names = {"-0", "--null"},
+      description = "Ends each line with NUL.")
+  boolean nulTerminated;
+
+  @Option(
+      names = {"-k", "--apparent-size"},
+      description = "Has no effect: sizes are apparent, and in KiB.")
+  boolean defaultUnits;
+
   @Parameters(paramLabel = "PATH", defaultValue = "/")
   List<String> paths = new ArrayList<>();
-
-  /** The sum over all entries so far; a subtree's total is its increase. */
-  private long runningTotal;
 
   /** An entry with several names, or below several operands, counts only the first time. */
   private final Set<Long> countedIds = new HashSet<>();
@@ -58,6 +75,8 @@ final class DuCommand extends OperandCommand {
   private final Set<Long> operandIds = new HashSet<>();
 
   private boolean operandIdsFetched;
+  private boolean hasFileOperand;
+  private long grandTotal;
 
   @Override
   List<String> getOperands() {
@@ -72,13 +91,26 @@ final class DuCommand extends OperandCommand {
     if (paths.size() > 1 && !operandIdsFetched) {
       fetchOperandIds(client.withoutDirectoryTimes());
     }
-    sumTree(client, path, Entries.statOperand(client, path), 0);
+    ScanRequest.Builder options = ScanRequest.newBuilder();
+    if ((all && !summarize) || hasFileOperand) {
+      options.setFilter(EntryFilter.getDefaultInstance()).setWithAttributes(true);
+    }
+    scanTree(client, path, options);
+  }
+
+  @Override
+  void finishOperands() throws IOException {
+    if (printsTotal) {
+      printText(formatTotal("total", grandTotal) + "\ttotal" + (nulTerminated ? '\0' : '\n'));
+    }
   }
 
   private void fetchOperandIds(SpateClient client) throws SpateException {
     for (String path : paths) {
       try {
-        operandIds.add(Entries.statOperand(client, path).getId());
+        Attributes operand = Entries.statOperand(client, path);
+        operandIds.add(operand.getId());
+        hasFileOperand |= !Entries.isDirectory(operand);
       } catch (OperationFailedException e) {
         e.throwIfTokenRefused();
         // It is reported when the operand has its turn.
@@ -87,41 +119,32 @@ final class DuCommand extends OperandCommand {
     operandIdsFetched = true;
   }
 
-  private void sumTree(SpateClient client, String path, Attributes attributes, int depth)
-      throws IOException {
-    if ((operandIds.contains(attributes.getId()) || HardLinks.getLinkCount(attributes) > 1)
-        && !countedIds.add(attributes.getId())) {
-      return;
+  @Override
+  public boolean enterEntry(ScannedEntry entry) {
+    Attributes attributes = entry.getAttributes();
+    return (!operandIds.contains(attributes.getId()) && HardLinks.getLinkCount(attributes) == 1)
+        || countedIds.add(attributes.getId());
+  }
+
+  @Override
+  public void leaveEntry(ScannedEntry entry) throws IOException {
+    long total = inodes ? entry.getDirectoryCount() + entry.getFileCount() : entry.getSize();
+    int depth = entry.getDepth();
+    if (depth == 0 || (!summarize && depth <= maxDepth && (entry.isDirectory() || all))) {
+      String path = entry.getPath();
+      addLine(formatTotal(path, total) + "\t", path, nulTerminated);
     }
-    long startTotal = runningTotal;
-    runningTotal += inodes ? 1 : attributes.getSize();
-    if (runningTotal < 0) {
-      throw new IOException(path + ": the total size exceeds " + Long.MAX_VALUE + " bytes");
-    }
-    boolean directory = Entries.isDirectory(attributes);
-    if (directory) {
-      visitChildren(
-          client,
-          path,
-          attributes.getId(),
-          (childPath, child) -> sumTree(client, childPath, child, depth + 1));
-    }
-    if (depth == 0 || (!summarize && depth <= maxDepth && (directory || all))) {
-      printLine(formatTotal(runningTotal - startTotal) + "\t" + path);
+    if (depth == 0) {
+      grandTotal = Scans.addSizes(grandTotal, total);
     }
   }
 
-  private String formatTotal(long total) {
-    if (!humanReadable) {
-      return Long.toString(bytes || inodes ? total : Math.ceilDiv(total, 1024));
+  private String formatTotal(String path, long total) throws IOException {
+    if (total < 0) {
+      throw new IOException(path + ": the total size exceeds " + Long.MAX_VALUE + " bytes");
     }
-    if (total < 1024) {
-      return Long.toString(total);
-    }
-    int exponent = (63 - Long.numberOfLeadingZeros(total)) / 10;
-    long tenths = (long) Math.ceil(total * 10.0 / (1L << (10 * exponent)));
-    String number =
-        tenths < 100 ? tenths / 10 + "." + tenths % 10 : Long.toString(Math.ceilDiv(tenths, 10));
-    return number + "KMGTPE".charAt(exponent - 1);
+    return humanReadable
+        ? Sizes.formatSize(total)
+        : Long.toString(bytes || inodes ? total : Math.ceilDiv(total, 1024));
   }
 }

@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       LsCommand.class,
       StatCommand.class,
       DuCommand.class,
+      FindCommand.class,
       MkdirCommand.class,
       TouchCommand.class,
       MvCommand.class,

@@ -57,6 +57,9 @@ abstract class OperandCommand implements Callable<Integer> {
     Entries.checkTrailingSlash(client, operand);
   }
 
+  /** Runs after the last operand. */
+  void finishOperands() throws IOException {}
+
   @Override
   public final Integer call() throws IOException {
     FutureTask<Integer> task = new FutureTask<>(this::processOperands);
@@ -86,6 +89,7 @@ abstract class OperandCommand implements Callable<Integer> {
             });
       }
     }
+    finishOperands();
     return exitStatus;
   }
 
@@ -143,8 +147,12 @@ abstract class OperandCommand implements Callable<Integer> {
 
   /** Fails once the reader is gone, so that {@code ls | head} does not list a whole directory. */
   final void printLine(String line) throws IOException {
+    printText(line + "\n");
+  }
+
+  final void printText(String text) throws IOException {
     PrintWriter output = spec.commandLine().getOut();
-    output.println(line);
+    output.print(text);
     if (output.checkError()) {
       throw new IOException("cannot write to the standard output");
     }

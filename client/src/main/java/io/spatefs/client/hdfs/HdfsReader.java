@@ -1,7 +1,6 @@
 package io.spatefs.client.hdfs;
 
 import static io.spatefs.client.hdfs.HdfsOperations.requireStatus;
-import static java.util.Objects.requireNonNull;
 
 import io.spatefs.client.Futures;
 import io.spatefs.client.OperationFailedException;
@@ -18,12 +17,9 @@ import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -56,10 +52,6 @@ public final class HdfsReader {
   public interface PendingListing<T> {
     Iterator<T> awaitEntries() throws SpateException;
   }
-
-  /** {@code listing} is null unless the entry is a directory that may have to be visited. */
-  private record Child(
-      SpatePath path, Attributes attributes, @Nullable PendingListing<ListedEntry> listing) {}
 
   /** The client of {@code contents} must follow symbolic links. */
   public HdfsReader(FileContents contents) {
@@ -160,59 +152,7 @@ public final class HdfsReader {
    * than once is counted once.
    */
   public Summary summarize(SpatePath path) throws SpateException {
-    Set<Long> visitedIds = new HashSet<>();
-    return summarize(startChild(path, untimedClient.stat(path.toString()), visitedIds), visitedIds);
-  }
-
-  private Child startChild(SpatePath path, Attributes attributes, Set<Long> visitedIds) {
-    return new Child(
-        path,
-        attributes,
-        attributes.getType() == EntryType.DIRECTORY && !visitedIds.contains(attributes.getId())
-            ? startDirectoryListing(untimedClient, path, NamePrefix.EMPTY, Function.identity())
-            : null);
-  }
-
-  private Summary summarize(Child root, Set<Long> visitedIds) throws SpateException {
-    if (root.attributes.getType() != EntryType.DIRECTORY) {
-      return new Summary(0, 1, root.attributes.getSize());
-    }
-    if (root.listing == null || !visitedIds.add(root.attributes.getId())) {
-      return new Summary(0, 0, 0);
-    }
-    Summary total = new Summary(1, 0, 0);
-    try {
-      Iterator<Child> children =
-          new ReadAheadIterator<>(
-              root.listing.awaitEntries(),
-              entry -> startChild(root.path.resolve(entry.name()), entry.attributes(), visitedIds));
-      while (children.hasNext()) {
-        Summary child = summarize(children.next(), visitedIds);
-        total =
-            new Summary(
-                total.directoryCount + child.directoryCount,
-                total.fileCount + child.fileCount,
-                addLengths(total.length, child.length));
-      }
-    } catch (UncheckedIOException e) {
-      requireRemoved((SpateException) requireNonNull(e.getCause()));
-    } catch (OperationFailedException e) {
-      requireRemoved(e);
-    }
-    return total;
-  }
-
-  private static long addLengths(long first, long second) throws SpateException {
-    if (first + second < 0) {
-      throw new OperationFailedException(
-          Status.INVALID_ARGUMENT, "the total length exceeds " + Long.MAX_VALUE);
-    }
-    return first + second;
-  }
-
-  /** A directory that is removed during a walk does not fail it. */
-  private static void requireRemoved(SpateException failure) throws SpateException {
-    requireStatus(failure, Status.NOT_FOUND, Status.NOT_DIRECTORY, Status.ID_MISMATCH);
+    return new SummaryScan(untimedClient).summarize(path);
   }
 
   /** Returns the entry with which to answer a listing that failed, or throws. */

@@ -22,7 +22,12 @@ public final class StoreReader {
 
   /** Throws a retryable error if too many reads are pending. */
   public void requireCapacity() {
-    if (pendingCount >= environment.options().maxPendingOperations()) {
+    requireCapacity(/* scan= */ false);
+  }
+
+  /** The reads of a {@code scan} leave half of the bound to the others. */
+  public void requireCapacity(boolean scan) {
+    if (pendingCount >= Math.ceilDiv(environment.options().maxPendingOperations(), scan ? 2 : 1)) {
       throw new OperationException(Status.OVERLOADED, "too many store reads are pending");
     }
   }

@@ -129,7 +129,7 @@ final class AwaitedResults {
     }
     if (!result.sent) {
       transaction.awaitDurable(log, result.sequence);
-      services.storeReader().requireCapacity();
+      services.storeReader().requireCapacity(read.getBypassCache());
       result.sent = true;
       services
           .storeReader()

@@ -112,6 +112,11 @@ public final class SimulatedClient {
     return answers.getFirst();
   }
 
+  /** Starts a request that the model of the history checker lacks. */
+  public void startUnrecorded(ClientRequest.Builder request, Consumer<ClientReply> callback) {
+    process.execute(() -> session.execute(request, _ -> {}, (_, reply) -> callback.accept(reply)));
+  }
+
   /** Runs the simulation until the mutation of {@code attempt} has been resumed. */
   public void resumeUnrecorded(ClientRequest attempt) {
     List<ClientReply> replies = new ArrayList<>();

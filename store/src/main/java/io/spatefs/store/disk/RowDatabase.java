@@ -165,6 +165,9 @@ public final class RowDatabase implements AutoCloseable {
       } else {
         getBuffer(read.getPartition(), read.getTableValue()).writeToDatabase();
       }
+      if (read.getBypassCache()) {
+        options.setFillCache(false);
+      }
       if (read.getLimit() == 0) {
         byte[] value = database.get(table, options, key);
         if (value != null) {

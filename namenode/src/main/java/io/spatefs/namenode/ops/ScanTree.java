@@ -1,0 +1,195 @@
+package io.spatefs.namenode.ops;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.EntryRows;
+import io.spatefs.protocol.Fragments;
+import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.Scans;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.ScanCursor;
+import io.spatefs.protocol.wire.ScanEntry;
+import io.spatefs.protocol.wire.ScanPage;
+import io.spatefs.protocol.wire.ScanRequest;
+import io.spatefs.protocol.wire.ScanTicket;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.store.ScanPages;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Reads pages of directories, and inodes, of one partition for the walk of a subtree. They come
+ * from the store and enter no cache. See scan.proto.
+ */
+public final class ScanTree extends ClientOperation {
+  /** Limits a page of large rows, such as those with extended attributes. */
+  private static final int MAX_BYTES_PER_ROW = 512;
+
+  private final ScanRequest scan;
+  private final ScanTickets tickets;
+
+  /** The first run selects these, so that a refused or forwarded request verifies no signature. */
+  private final List<List<Read>> readsByCursor = new ArrayList<>();
+
+  /** The epoch in which the intents in doubt have been awaited. */
+  private long checkedEpoch;
+
+  /** Throws {@link OperationException} if {@code request} is malformed. */
+  public ScanTree(ClientRequest request, ScanTickets tickets) {
+    super(request, tickets.principal());
+    this.scan = request.getScan();
+    this.tickets = tickets;
+    long rowCount = 0;
+    for (ScanCursor cursor : scan.getCursorsList()) {
+      Arguments.require(
+          cursor.getRowLimit() >= Scans.MIN_ROW_LIMIT,
+          "row_limit must be at least " + Scans.MIN_ROW_LIMIT);
+      Arguments.require(
+          cursor.getStartAfter().size() <= SpatePath.MAX_ESCAPED_NAME_BYTES,
+          "start_after is not a valid name");
+      rowCount += cursor.getRowLimit();
+    }
+    Arguments.require(
+        rowCount <= Scans.MAX_ROW_COUNT, "the sum of row_limit exceeds " + Scans.MAX_ROW_COUNT);
+  }
+
+  @Override
+  public ClientReply.Builder run(Transaction transaction) {
+    ClientReply.Builder reply = ClientReply.newBuilder().setStatus(Status.OK);
+    if (scan.getCursorsCount() == 0) {
+      LocatedFile file = readFile(transaction);
+      stopAtFollowedSymlink(file.parent(), file.attributes());
+      return reply.addScanPages(ScanPage.newBuilder().addEntries(createEntry(file.attributes())));
+    }
+    if (readsByCursor.isEmpty()) {
+      scan.getCursorsList().forEach(cursor -> readsByCursor.add(createReads(cursor)));
+    }
+    if (checkedEpoch != transaction.getEpoch()) {
+      scan.getCursorsList().forEach(cursor -> awaitIntents(transaction, cursor.getTicket()));
+      checkedEpoch = transaction.getEpoch();
+    }
+    Iterator<ReadResult> results =
+        transaction.readAllRows(readsByCursor.stream().flatMap(List::stream).toList()).iterator();
+    for (int index = 0; index < scan.getCursorsCount(); index++) {
+      List<Read> reads = readsByCursor.get(index);
+      ScanPage.Builder page = ScanPage.newBuilder().setTicketRefused(reads.isEmpty());
+      boolean inode = scan.getCursors(index).getTicket().getKind() == ScanTicket.Kind.INODE;
+      for (Read read : reads) {
+        ReadResult rows = results.next();
+        if (read.getLimit() > 0) {
+          addChildren(page, read, rows);
+        } else if (rows.getValuesCount() > 0 && inode) {
+          page.addEntries(createEntry(Messages.parse(EntryRow.parser(), rows.getValues(0))));
+        } else if (rows.getValuesCount() > 0) {
+          page.setChildChangeMicros(Longs.fromByteArray(rows.getValues(0).toByteArray()));
+        }
+      }
+      reply.addScanPages(page);
+    }
+    return reply;
+  }
+
+  /** Returns no read for an invalid ticket. */
+  private List<Read> createReads(ScanCursor cursor) {
+    ScanTicket ticket = cursor.getTicket();
+    if (!tickets.isValid(ticket)) {
+      return List.of();
+    }
+    long id = ticket.getId();
+    if (ticket.getKind() == ScanTicket.Kind.INODE) {
+      byte[] name = HardLinks.getInodeName(id);
+      return List.of(
+          createRead(RecordKeys.encodeEntryKey(HardLinks.INODE_DIRECTORY_ID, name)).build());
+    }
+    List<Read> reads = new ArrayList<>(2);
+    if (ticket.getKind() == ScanTicket.Kind.DIRECTORY) {
+      Name start = Name.decode(cursor.getStartAfter()).getSuccessor();
+      reads.add(
+          createRead(RecordKeys.encodeEntryKey(id, start.bytes()))
+              .setEndKey(RecordKeys.encodeEntryKey(id, Name.MAX.bytes()))
+              .setLimit(cursor.getRowLimit())
+              .setMaxBytes(cursor.getRowLimit() * MAX_BYTES_PER_ROW)
+              .build());
+    }
+    if (reads.isEmpty() || (scan.getWithDirectoryTimes() && cursor.getStartAfter().isEmpty())) {
+      reads.add(createRead(RecordKeys.encodeChildChangeKey(id)).build());
+    }
+    return reads;
+  }
+
+  private static Read.Builder createRead(ByteString key) {
+    return Read.newBuilder().setKey(key).setBypassCache(true);
+  }
+
+  /** An operation may have been acknowledged while its step here is still an intent. */
+  private static void awaitIntents(Transaction transaction, ScanTicket ticket) {
+    if (ticket.getKind() == ScanTicket.Kind.INODE) {
+      Name name = new Name(HardLinks.getInodeName(ticket.getId()));
+      transaction.awaitIntents(HardLinks.INODE_DIRECTORY_ID, name, name.getSuccessor());
+    } else {
+      transaction.awaitIntents(ticket.getId(), Name.MIN, Name.MAX);
+    }
+  }
+
+  private void addChildren(ScanPage.Builder page, Read read, ReadResult rows) {
+    long byteCount = 0;
+    for (int index = 0; index < rows.getKeysCount(); index++) {
+      ByteString key = rows.getKeys(index);
+      ByteString row = rows.getValues(index);
+      byteCount += key.size() + row.size();
+      if (EntryRows.isDirectory(row) || HardLinks.isLink(row)) {
+        page.addEntries(createEntry(Messages.parse(EntryRow.parser(), row)).setName(getName(key)));
+        continue;
+      }
+      ByteString encoded = EntryRows.toAttributes(row);
+      Attributes file = Messages.parse(Attributes.parser(), encoded);
+      boolean matches = scan.hasFilter() && Scans.matches(scan.getFilter(), file);
+      if (matches && scan.getWithAttributes()) {
+        page.addEntries(ScanEntry.newBuilder().setName(getName(key)).setAttributes(encoded));
+        continue;
+      }
+      page.setFileCount(page.getFileCount() + 1)
+          .setSize(Scans.addSizes(page.getSize(), file.getSize()));
+      if (matches) {
+        page.addNames(getName(key));
+      }
+    }
+    if (ScanPages.isFull(read, rows.getKeysCount(), byteCount)) {
+      page.setLastName(getName(rows.getKeysList().getLast()));
+    }
+  }
+
+  private static ByteString getName(ByteString key) {
+    return UnsafeByteOperations.unsafeWrap(RecordKeys.decodeName(key));
+  }
+
+  private ScanEntry.Builder createEntry(EntryRow row) {
+    ScanEntry.Builder entry = ScanEntry.newBuilder();
+    if (HardLinks.isLink(row)) {
+      return entry
+          .setTicket(tickets.issueTicket(row.getId(), ScanTicket.Kind.INODE))
+          .addPartitions(row.getInodePartition());
+    }
+    if (row.getType() == EntryType.DIRECTORY) {
+      boolean permitted = principal.hasAccess(row, Permissions.READ | Permissions.EXECUTE);
+      entry.setTicket(
+          tickets.issueTicket(
+              row.getId(), permitted ? ScanTicket.Kind.DIRECTORY : ScanTicket.Kind.DIRECTORY_TIME));
+      Fragments.listFragments(row).forEach(part -> entry.addPartitions(part.getChildPartition()));
+    }
+    return entry.setAttributes(EntryRows.toAttributes(row.toByteString()));
+  }
+}
