@@ -51,6 +51,19 @@ final class ByteNames {
     }
 
     @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      int plainStart = offset;
+      for (int index = offset; index < offset + length; index++) {
+        if (!escape.isEmpty() || bytes[index] == FileNames.ESCAPE) {
+          out.write(bytes, plainStart, index - plainStart);
+          write(bytes[index]);
+          plainStart = index + 1;
+        }
+      }
+      out.write(bytes, plainStart, offset + length - plainStart);
+    }
+
+    @Override
     public void write(int value) throws IOException {
       if (escape.isEmpty() && value != FileNames.ESCAPE) {
         out.write(value);

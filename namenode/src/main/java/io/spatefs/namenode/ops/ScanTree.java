@@ -2,6 +2,8 @@ package io.spatefs.namenode.ops;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.txn.Transaction;
@@ -38,6 +40,9 @@ public final class ScanTree extends ClientOperation {
   /** Limits a page of large rows, such as those with extended attributes. */
   private static final int MAX_BYTES_PER_ROW = 512;
 
+  private static final Parser<Attributes> PUBLIC_FIELDS_PARSER =
+      DiscardUnknownFieldsParser.wrap(Attributes.parser());
+
   private final ScanRequest scan;
   private final ScanTickets tickets;
 
@@ -72,7 +77,8 @@ public final class ScanTree extends ClientOperation {
     if (scan.getCursorsCount() == 0) {
       LocatedFile file = readFile(transaction);
       stopAtFollowedSymlink(file.parent(), file.attributes());
-      return reply.addScanPages(ScanPage.newBuilder().addEntries(createEntry(file.attributes())));
+      return reply.addScanPages(
+          ScanPage.newBuilder().addEntries(createEntry(file.attributes().toByteString())));
     }
     if (readsByCursor.isEmpty()) {
       scan.getCursorsList().forEach(cursor -> readsByCursor.add(createReads(cursor)));
@@ -92,7 +98,7 @@ public final class ScanTree extends ClientOperation {
         if (read.getLimit() > 0) {
           addChildren(page, read, rows);
         } else if (rows.getValuesCount() > 0 && inode) {
-          page.addEntries(createEntry(Messages.parse(EntryRow.parser(), rows.getValues(0))));
+          page.addEntries(createEntry(rows.getValues(0)));
         } else if (rows.getValuesCount() > 0) {
           page.setChildChangeMicros(Longs.fromByteArray(rows.getValues(0).toByteArray()));
         }
@@ -151,14 +157,14 @@ public final class ScanTree extends ClientOperation {
       ByteString row = rows.getValues(index);
       byteCount += key.size() + row.size();
       if (EntryRows.isDirectory(row) || HardLinks.isLink(row)) {
-        page.addEntries(createEntry(Messages.parse(EntryRow.parser(), row)).setName(getName(key)));
+        page.addEntries(createEntry(row).setName(getName(key)));
         continue;
       }
-      ByteString encoded = EntryRows.toAttributes(row);
-      Attributes file = Messages.parse(Attributes.parser(), encoded);
+      Attributes file = Messages.parse(PUBLIC_FIELDS_PARSER, row);
       boolean matches = scan.hasFilter() && Scans.matches(scan.getFilter(), file);
       if (matches && scan.getWithAttributes()) {
-        page.addEntries(ScanEntry.newBuilder().setName(getName(key)).setAttributes(encoded));
+        page.addEntries(
+            ScanEntry.newBuilder().setName(getName(key)).setAttributes(file.toByteString()));
         continue;
       }
       page.setFileCount(page.getFileCount() + 1)
@@ -176,7 +182,8 @@ public final class ScanTree extends ClientOperation {
     return UnsafeByteOperations.unsafeWrap(RecordKeys.decodeName(key));
   }
 
-  private ScanEntry.Builder createEntry(EntryRow row) {
+  private ScanEntry.Builder createEntry(ByteString encoded) {
+    EntryRow row = Messages.parse(EntryRow.parser(), encoded);
     ScanEntry.Builder entry = ScanEntry.newBuilder();
     if (HardLinks.isLink(row)) {
       return entry
@@ -190,6 +197,6 @@ public final class ScanTree extends ClientOperation {
               row.getId(), permitted ? ScanTicket.Kind.DIRECTORY : ScanTicket.Kind.DIRECTORY_TIME));
       Fragments.listFragments(row).forEach(part -> entry.addPartitions(part.getChildPartition()));
     }
-    return entry.setAttributes(EntryRows.toAttributes(row.toByteString()));
+    return entry.setAttributes(EntryRows.toAttributes(encoded));
   }
 }

@@ -105,6 +105,11 @@ class ClientProcedure implements Procedure<ClientReply.Builder> {
   }
 
   @Override
+  public final boolean isScan() {
+    return request.hasScan();
+  }
+
+  @Override
   public final boolean isReplicaRead() {
     return operation.isReplicaRead();
   }

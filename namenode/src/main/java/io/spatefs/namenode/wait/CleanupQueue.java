@@ -9,6 +9,9 @@ import java.util.Deque;
  * The requests of reclamation and collection, which are the lower part of the background class. An
  * idle loop gives them the whole share of that class. A busy loop gives them time in proportion to
  * its clients' mutations, which cause all their work.
+ *
+ * <p>Scans have a queue of their own. A user waits for them, so they get more of an idle loop, and
+ * mutations earn them nothing.
  */
 public final class CleanupQueue {
   private static final long SLICE_INTERVAL_NANOS = 2_500_000;
@@ -25,7 +28,12 @@ public final class CleanupQueue {
   /** Reads alone cannot reduce the share below the inverse of this. */
   private static final int MAX_TIME_FACTOR = 200;
 
+  /** Below the utilization at which the fleet grows. */
+  private static final int SCAN_TIME_FACTOR = 2;
+
   private final EventLoop loop;
+  private final boolean forScans;
+  private final int idleTimeFactor;
   private final LoopScheduler scheduler;
   private final Deque<Runnable> resumedRequests = new ArrayDeque<>();
   private final FairQueue<Runnable> newRequests = new FairQueue<>();
@@ -35,7 +43,9 @@ public final class CleanupQueue {
   private long busyNanos;
   private long mutationCount;
 
-  CleanupQueue(EventLoop loop, LoopScheduler scheduler) {
+  CleanupQueue(EventLoop loop, LoopScheduler scheduler, boolean forScans) {
+    this.forScans = forScans;
+    idleTimeFactor = forScans ? SCAN_TIME_FACTOR : LoopScheduler.BACKGROUND_TIME_FACTOR;
     this.loop = loop;
     this.scheduler = scheduler;
     lastCreditNanos = loop.getMonotonicNanos();
@@ -43,7 +53,7 @@ public final class CleanupQueue {
 
   public void recordClientRequest(boolean mutation) {
     busyNanos += BUSY_NANOS_PER_REQUEST;
-    mutationCount += mutation ? 1 : 0;
+    mutationCount += mutation && !forScans ? 1 : 0;
   }
 
   /**
@@ -70,7 +80,8 @@ public final class CleanupQueue {
       updateCredit();
       long delayNanos = creditNanos > 0 ? 1 : SLICE_INTERVAL_NANOS;
       loop.schedule(
-          Duration.ofNanos(Math.max(delayNanos, scheduler.getBackgroundDelayNanos())),
+          Duration.ofNanos(
+              Math.max(delayNanos, forScans ? 0 : scheduler.getBackgroundDelayNanos())),
           this::runSlice);
     }
   }
@@ -84,7 +95,9 @@ public final class CleanupQueue {
       // A pause of this process is no debt.
       creditNanos = Math.max(-SLICE_INTERVAL_NANOS, endNanos - loop.getMonotonicNanos());
     }
-    scheduler.chargeBackground(startNanos);
+    if (!forScans) {
+      scheduler.chargeBackground(startNanos);
+    }
     sliceScheduled = false;
     scheduleSlice();
   }
@@ -93,11 +106,9 @@ public final class CleanupQueue {
     long elapsedNanos = loop.getMonotonicNanos() - lastCreditNanos;
     long idleNanos = elapsedNanos - busyNanos;
     long earnedNanos =
-        Math.max(idleNanos / LoopScheduler.BACKGROUND_TIME_FACTOR, elapsedNanos / MAX_TIME_FACTOR)
+        Math.max(idleNanos / idleTimeFactor, elapsedNanos / MAX_TIME_FACTOR)
             + mutationCount * CREDIT_NANOS_PER_MUTATION;
-    creditNanos =
-        Math.min(
-            creditNanos + earnedNanos, SLICE_INTERVAL_NANOS / LoopScheduler.BACKGROUND_TIME_FACTOR);
+    creditNanos = Math.min(creditNanos + earnedNanos, SLICE_INTERVAL_NANOS / idleTimeFactor);
     lastCreditNanos += elapsedNanos;
     busyNanos = Math.clamp(-idleNanos, 0, MAX_BUSY_NANOS);
     mutationCount = 0;

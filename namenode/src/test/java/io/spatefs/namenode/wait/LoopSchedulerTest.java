@@ -132,6 +132,23 @@ class LoopSchedulerTest {
     assertThat(executed).hasSizeBetween(expectedMillis - 2, expectedMillis + 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 100, 50", "true, 1000, 5"})
+  void scansTakeHalfOfAnIdleLoopAndYieldToMutations(boolean busy, int millis, int expectedMillis) {
+    for (int index = 0; index < CAPACITY; index++) {
+      scheduler.getScanQueue().offerRequest(0, createTask("scan"), 10 * CAPACITY);
+    }
+    if (busy) {
+      loop.scheduleRepeating(
+          Duration.ofNanos(100_000), () -> scheduler.getScanQueue().recordClientRequest(true));
+    }
+    long endNanos = loop.getMonotonicNanos() + millis * MILLISECOND_NANOS;
+
+    loop.runUntil(() -> loop.getMonotonicNanos() >= endNanos, millis * MILLISECOND_NANOS);
+
+    assertThat(executed).hasSizeBetween(expectedMillis - 3, expectedMillis + 3);
+  }
+
   private void fillCleanupQueue() {
     for (int index = 0; index < CAPACITY; index++) {
       assertThat(scheduler.getCleanupQueue().offerRequest(0, createTask("cleanup"), 10 * CAPACITY))
