@@ -8,8 +8,8 @@ There was no `find`, and Hadoop's content summary had a walker of its own.
 | Many `LIST` requests at once | Rejected on paper: each resolves its path and fills the cache with the tree, at a client's priority |
 | Scan all partitions, and join by parent id | Rejected on paper: its time depends on the whole namespace, and permissions need the join |
 | A namenode drives the walk | Rejected on paper: its state dies with the instance, and a slow reader needs flow control |
-| The owner descends within its partition | Not built: it saves a round trip per level, but the client needs every directory's name anyway |
 | **The client queues directories by partition, with signed tickets** | Chosen. A request has up to 128 directories or 4,096 rows |
+| **The owner also descends within its partition** | Added later. I first thought that the client's batches made it needless, but with 8,192 partitions they hold few directories, and the client's event loop took three times the CPU time of its walk |
 
 - **Tickets** replace path resolution, which would cache and share every directory. Signing and verifying took 6% of a namenode's samples. They last 5 minutes, and the client renews one by its path.
 - **Globs run in the client.** On the event loop, one page of long names and a hostile pattern would take a large part of a lease.

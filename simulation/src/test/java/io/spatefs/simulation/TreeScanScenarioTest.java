@@ -32,6 +32,7 @@ import io.spatefs.simulation.runtime.Scheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -153,7 +154,9 @@ class TreeScanScenarioTest {
 
   @Test
   void checksPermissionsAgainWhenTicketsHaveExpired() throws IOException {
-    List<SpatePath> directories = scenario.makeDirectories(tree, "d", 3);
+    // The first reply would include a directory in the partition of the tree.
+    List<SpatePath> directories = scenario.makeDirectories(tree, "e", 3);
+    assertThat(directories).map(scenario::getPartition).doesNotContain(scenario.getPartition(tree));
     directories.forEach(directory -> createFiles(directory, "f", 1));
     PathCollector collector =
         new PathCollector() {
@@ -175,8 +178,36 @@ class TreeScanScenarioTest {
     scanTree(collector);
 
     assertThat(collector.paths)
-        .containsExactlyInAnyOrder("/tree", "/tree/d0", "/tree/d1", "/tree/d2", "/tree/d2/f0");
-    assertThat(collector.failures).containsExactly("list /tree/d0: permission denied");
+        .containsExactlyInAnyOrder("/tree", "/tree/e0", "/tree/e1", "/tree/e2", "/tree/e2/f0");
+    assertThat(collector.failures).containsExactly("list /tree/e0: permission denied");
+  }
+
+  @Test
+  void readsSubdirectoriesOfOnePartitionInOneRequest() throws IOException {
+    SpatePath directory = tree;
+    for (int depth = 0; depth < 4; depth++) {
+      directory = directory.resolve("d");
+      runSuccessfully(scenario.first, Requests.mkdir(directory, 0755));
+      expectedPaths.add(directory.toString());
+    }
+    runSuccessfully(scenario.first, Requests.mkdir(directory.getParent().resolve("private"), 0700));
+    runSuccessfully(
+        scenario.first, createFile(directory.getParent().resolve("private").resolve("f")));
+    expectedPaths.add(directory.getParent() + "/private");
+    createFiles(directory, "f", Scans.MIN_ROW_LIMIT + 1);
+    AtomicInteger replyCount = new AtomicInteger();
+    PathCollector collector =
+        new PathCollector() {
+          @Override
+          public void reportProgress(long entryCount) {
+            replyCount.incrementAndGet();
+          }
+        };
+
+    scanTree(collector);
+
+    assertThat(collector.paths).containsExactlyInAnyOrderElementsOf(expectedPaths);
+    assertThat(replyCount).as("the top, the group, and its second page").hasValue(3);
   }
 
   @Test

@@ -43,8 +43,10 @@ import org.jspecify.annotations.Nullable;
  * repeat a subtree.
  */
 public final class TreeScan {
-  /** The sum of the row limits in flight, which bounds this client's memory too. */
+  /** The sum of the row limits in flight. A request counts for at least 1/256 of it. */
   private static final int MAX_PENDING_ROW_COUNT = 16 * Scans.MAX_ROW_COUNT;
+
+  private static final int MIN_REQUEST_ROW_COUNT = MAX_PENDING_ROW_COUNT / 256;
 
   /** A directory's next page is this many times larger, up to the limit of a request. */
   private static final int PAGE_GROWTH_FACTOR = 16;
@@ -63,6 +65,9 @@ public final class TreeScan {
   private int pendingRowCount;
   private long replyCount;
   private long entryCount;
+
+  /** Of the reply that is being handled. */
+  private List<ScanPage> pages = List.of();
 
   /** Runs requests. A simulation replaces the blocking calls. */
   public interface RequestSender {
@@ -133,6 +138,7 @@ public final class TreeScan {
     if (!stack.isEmpty()) {
       cursorsByPartition.put(partition, stack);
     }
+    rowCount = Math.max(rowCount, MIN_REQUEST_ROW_COUNT);
     pendingRowCount += rowCount;
     CompletableFuture<ClientReply> reply =
         sender.sendRequest(Requests.addressPartition(partition).setScan(scan));
@@ -159,8 +165,9 @@ public final class TreeScan {
       return;
     }
     replyCount++;
+    pages = reply.getScanPagesList();
     for (int index = 0; index < batch.cursors.size(); index++) {
-      handlePage(batch.cursors.get(index), reply.getScanPages(index));
+      handlePage(batch.cursors.get(index), pages.get(index));
     }
   }
 
@@ -188,7 +195,11 @@ public final class TreeScan {
       entry.pendingCount++;
       int rowLimit = Math.min(Scans.MAX_ROW_COUNT, PAGE_GROWTH_FACTOR * position.getRowLimit());
       ScanCursor next =
-          position.toBuilder().setStartAfter(page.getLastName()).setRowLimit(rowLimit).build();
+          position.toBuilder()
+              .setTicket(page.hasTicket() ? page.getTicket() : position.getTicket())
+              .setStartAfter(page.getLastName())
+              .setRowLimit(rowLimit)
+              .build();
       pushCursor(new Cursor(entry, cursor.partition, next, 0));
     }
     entry.addTotals(0, page.getFileCount(), page.getSize());
@@ -206,7 +217,7 @@ public final class TreeScan {
   private void addEntry(ScannedEntry entry, ScanEntry scanned) throws IOException {
     ScanTicket.Kind kind = scanned.getTicket().getKind();
     if (kind == ScanTicket.Kind.INODE) {
-      pushFirstCursors(entry, scanned);
+      startCursors(entry, scanned);
       return;
     }
     entry.attributes = Messages.parse(Attributes.parser(), scanned.getAttributes());
@@ -224,7 +235,7 @@ public final class TreeScan {
     }
     if (entry.readsChildren || (directory && options.getWithDirectoryTimes())) {
       entry.pendingCount += scanned.getPartitionsCount();
-      pushFirstCursors(entry, scanned);
+      startCursors(entry, scanned);
     }
     completeStep(entry);
   }
@@ -234,14 +245,19 @@ public final class TreeScan {
         Status.PERMISSION_DENIED, "list " + directory.getPath() + ": permission denied");
   }
 
-  private void pushFirstCursors(ScannedEntry entry, ScanEntry scanned) {
+  private void startCursors(ScannedEntry entry, ScanEntry scanned) throws IOException {
     ScanCursor position =
         ScanCursor.newBuilder()
             .setTicket(scanned.getTicket())
             .setRowLimit(Scans.MIN_ROW_LIMIT)
             .build();
     for (int partition : scanned.getPartitionsList()) {
-      pushCursor(new Cursor(entry, partition, position, 0));
+      Cursor cursor = new Cursor(entry, partition, position, 0);
+      if (scanned.getPageIndex() == 0) {
+        pushCursor(cursor);
+      } else {
+        handlePage(cursor, pages.get(scanned.getPageIndex()));
+      }
     }
   }
 

@@ -27,6 +27,7 @@ import io.spatefs.protocol.wire.ScanPage;
 import io.spatefs.protocol.wire.ScanRequest;
 import io.spatefs.protocol.wire.ScanTicket;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.store.PathRead;
 import io.spatefs.store.ScanPages;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -40,24 +41,36 @@ public final class ScanTree extends ClientOperation {
   /** Limits a page of large rows, such as those with extended attributes. */
   private static final int MAX_BYTES_PER_ROW = 512;
 
+  /** Each level takes a round trip to the store, and the client times requests out. */
+  private static final int MAX_LEVEL_COUNT = 8;
+
   private static final Parser<Attributes> PUBLIC_FIELDS_PARSER =
       DiscardUnknownFieldsParser.wrap(Attributes.parser());
 
   private final ScanRequest scan;
   private final ScanTickets tickets;
 
-  /** The first run selects these, so that a refused or forwarded request verifies no signature. */
-  private final List<List<Read>> readsByCursor = new ArrayList<>();
+  /** It keeps the pages of the earlier levels from run to run. */
+  private final ClientReply.Builder reply = ClientReply.newBuilder().setStatus(Status.OK);
 
-  /** The epoch in which the intents in doubt have been awaited. */
+  /** The pages that are being read. */
+  private List<PageRead> level = new ArrayList<>();
+
+  private int levelCount;
+  private int pageCount;
+  private long rowCount;
+
+  /** The epoch in which the intents in doubt have been awaited for {@link #level}. */
   private long checkedEpoch;
+
+  /** An invalid ticket has no {@code reads}. */
+  private record PageRead(ScanTicket ticket, List<Read> reads) {}
 
   /** Throws {@link OperationException} if {@code request} is malformed. */
   public ScanTree(ClientRequest request, ScanTickets tickets) {
     super(request, tickets.principal());
     this.scan = request.getScan();
     this.tickets = tickets;
-    long rowCount = 0;
     for (ScanCursor cursor : scan.getCursorsList()) {
       Arguments.require(
           cursor.getRowLimit() >= Scans.MIN_ROW_LIMIT,
@@ -73,47 +86,67 @@ public final class ScanTree extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    ClientReply.Builder reply = ClientReply.newBuilder().setStatus(Status.OK);
     if (scan.getCursorsCount() == 0) {
       LocatedFile file = readFile(transaction);
       stopAtFollowedSymlink(file.parent(), file.attributes());
-      return reply.addScanPages(
-          ScanPage.newBuilder().addEntries(createEntry(file.attributes().toByteString())));
+      ScanEntry.Builder entry = createEntry(file.attributes().toByteString(), false);
+      return reply.addScanPages(ScanPage.newBuilder().addEntries(entry));
     }
-    if (readsByCursor.isEmpty()) {
-      scan.getCursorsList().forEach(cursor -> readsByCursor.add(createReads(cursor)));
-    }
-    if (checkedEpoch != transaction.getEpoch()) {
-      scan.getCursorsList().forEach(cursor -> awaitIntents(transaction, cursor.getTicket()));
-      checkedEpoch = transaction.getEpoch();
-    }
-    Iterator<ReadResult> results =
-        transaction.readAllRows(readsByCursor.stream().flatMap(List::stream).toList()).iterator();
-    for (int index = 0; index < scan.getCursorsCount(); index++) {
-      List<Read> reads = readsByCursor.get(index);
-      ScanPage.Builder page = ScanPage.newBuilder().setTicketRefused(reads.isEmpty());
-      boolean inode = scan.getCursors(index).getTicket().getKind() == ScanTicket.Kind.INODE;
-      for (Read read : reads) {
-        ReadResult rows = results.next();
-        if (read.getLimit() > 0) {
-          addChildren(page, read, rows);
-        } else if (rows.getValuesCount() > 0 && inode) {
-          page.addEntries(createEntry(rows.getValues(0)));
-        } else if (rows.getValuesCount() > 0) {
-          page.setChildChangeMicros(Longs.fromByteArray(rows.getValues(0).toByteArray()));
-        }
+    if (pageCount == 0) {
+      // Only now, so that a refused or forwarded request verifies no signature.
+      for (ScanCursor cursor : scan.getCursorsList()) {
+        addPage(
+            cursor.getTicket(),
+            tickets.isValid(cursor.getTicket()) ? createReads(cursor) : List.of());
       }
-      reply.addScanPages(page);
+    }
+    while (!level.isEmpty()) {
+      readLevel(transaction);
     }
     return reply;
   }
 
-  /** Returns no read for an invalid ticket. */
+  /** Returns the index of the page in the reply. */
+  private int addPage(ScanTicket ticket, List<Read> reads) {
+    level.add(new PageRead(ticket, reads));
+    return pageCount++;
+  }
+
+  private void readLevel(Transaction transaction) {
+    List<PageRead> current = level;
+    if (checkedEpoch != transaction.getEpoch()) {
+      current.forEach(page -> awaitIntents(transaction, page.ticket));
+      checkedEpoch = transaction.getEpoch();
+    }
+    Iterator<ReadResult> results =
+        transaction
+            .readAllRows(current.stream().flatMap(page -> page.reads.stream()).toList())
+            .iterator();
+    level = new ArrayList<>();
+    levelCount++;
+    checkedEpoch = 0;
+    for (PageRead requested : current) {
+      ScanTicket ticket = requested.ticket;
+      ScanPage.Builder page = ScanPage.newBuilder().setTicketRefused(requested.reads.isEmpty());
+      for (Read read : requested.reads) {
+        ReadResult rows = results.next();
+        if (read.getLimit() > 0) {
+          addChildren(page, read, rows);
+        } else if (rows.getValuesCount() > 0 && ticket.getKind() == ScanTicket.Kind.INODE) {
+          page.addEntries(createEntry(rows.getValues(0), false));
+        } else if (rows.getValuesCount() > 0) {
+          page.setChildChangeMicros(Longs.fromByteArray(rows.getValues(0).toByteArray()));
+        }
+      }
+      if (levelCount > 1 && !page.getLastName().isEmpty()) {
+        page.setTicket(tickets.issueTicket(ticket.getId(), ticket.getKind()));
+      }
+      reply.addScanPages(page);
+    }
+  }
+
   private List<Read> createReads(ScanCursor cursor) {
     ScanTicket ticket = cursor.getTicket();
-    if (!tickets.isValid(ticket)) {
-      return List.of();
-    }
     long id = ticket.getId();
     if (ticket.getKind() == ScanTicket.Kind.INODE) {
       byte[] name = HardLinks.getInodeName(id);
@@ -157,7 +190,9 @@ public final class ScanTree extends ClientOperation {
       ByteString row = rows.getValues(index);
       byteCount += key.size() + row.size();
       if (EntryRows.isDirectory(row) || HardLinks.isLink(row)) {
-        page.addEntries(createEntry(row).setName(getName(key)));
+        boolean descend =
+            levelCount < MAX_LEVEL_COUNT && rowCount + Scans.MIN_ROW_LIMIT <= Scans.MAX_ROW_COUNT;
+        page.addEntries(createEntry(row, descend).setName(getName(key)));
         continue;
       }
       Attributes file = Messages.parse(PUBLIC_FIELDS_PARSER, row);
@@ -182,7 +217,8 @@ public final class ScanTree extends ClientOperation {
     return UnsafeByteOperations.unsafeWrap(RecordKeys.decodeName(key));
   }
 
-  private ScanEntry.Builder createEntry(ByteString encoded) {
+  /** With {@code descend}, a subdirectory in this partition gets a page in the next level. */
+  private ScanEntry.Builder createEntry(ByteString encoded, boolean descend) {
     EntryRow row = Messages.parse(EntryRow.parser(), encoded);
     ScanEntry.Builder entry = ScanEntry.newBuilder();
     if (HardLinks.isLink(row)) {
@@ -192,9 +228,16 @@ public final class ScanTree extends ClientOperation {
     }
     if (row.getType() == EntryType.DIRECTORY) {
       boolean permitted = principal.hasAccess(row, Permissions.READ | Permissions.EXECUTE);
-      entry.setTicket(
-          tickets.issueTicket(
-              row.getId(), permitted ? ScanTicket.Kind.DIRECTORY : ScanTicket.Kind.DIRECTORY_TIME));
+      ScanTicket.Kind kind = permitted ? ScanTicket.Kind.DIRECTORY : ScanTicket.Kind.DIRECTORY_TIME;
+      if (descend && permitted && PathRead.hasChildrenIn(row, request.getPartition())) {
+        ScanTicket unsigned = ScanTicket.newBuilder().setId(row.getId()).setKind(kind).build();
+        ScanCursor cursor =
+            ScanCursor.newBuilder().setTicket(unsigned).setRowLimit(Scans.MIN_ROW_LIMIT).build();
+        rowCount += cursor.getRowLimit();
+        entry.setTicket(unsigned).setPageIndex(addPage(unsigned, createReads(cursor)));
+      } else {
+        entry.setTicket(tickets.issueTicket(row.getId(), kind));
+      }
       Fragments.listFragments(row).forEach(part -> entry.addPartitions(part.getChildPartition()));
     }
     return entry.setAttributes(EntryRows.toAttributes(encoded));
