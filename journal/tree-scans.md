@@ -29,3 +29,5 @@ That inflates the CPU times too, and the load differed between the rows, so they
 In the best run of `du`, the namenodes used 8 s of CPU time, the store 11 s and the client 11 s, so the four cores were the limit.
 The first version also earned time from a burst's mutations, as reclamation does, which is backwards for a scan.
 One store read per directory is half of the store's samples, most of it in creating and positioning an iterator. A read of several ranges would share that.
+
+On a 32-core machine with some steal, `du` of that tree took 4.3 to 5.0 s in the least disturbed run, against a target of 3 s. That run began before the descent within a partition was added, whose gain has not been timed.
