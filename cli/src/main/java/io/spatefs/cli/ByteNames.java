@@ -16,7 +16,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 
 /** Lets a shell pass and read names as their bytes, as it does with coreutils. */
-final class ByteNames {
+public final class ByteNames {
+  /** The text for which a writer outputs the byte 0. A bare NUL would start an escape. */
+  public static final String ESCAPED_NUL = FileNames.ESCAPE + "00";
+
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
   private ByteNames() {}
@@ -68,7 +71,7 @@ final class ByteNames {
       if (escape.isEmpty() && value != FileNames.ESCAPE) {
         out.write(value);
       } else if (escape.append((char) (value & 0xFF)).length() == FileNames.ESCAPE_LENGTH) {
-        int decoded = FileNames.decodeEscape(escape, 0);
+        int decoded = ESCAPED_NUL.contentEquals(escape) ? 0 : FileNames.decodeEscape(escape, 0);
         out.write(
             decoded < 0 ? escape.toString().getBytes(ISO_8859_1) : new byte[] {(byte) decoded});
         escape.setLength(0);

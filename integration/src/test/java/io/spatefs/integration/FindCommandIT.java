@@ -55,7 +55,7 @@ class FindCommandIT {
     assertThat(readOutput("find ~/s")).containsExactly("~/s");
     assertThat(readOutput("find ~/s/ --mindepth 1 --maxdepth 1"))
         .containsExactlyInAnyOrder("~/s/b", "~/s/new", "~/s/x.bam");
-    assertThat(readOutput("find ~/a/b --name b --print0")).containsExactly("~/a/b\0");
+    assertThat(readOutput("find ~/a/b --name b")).containsExactly("~/a/b");
     runFs("find ~/absent").assertError("absent", "not found");
     runFs("find ~ --mtime old").assertError("--mtime is 'old'");
   }
@@ -67,6 +67,20 @@ class FindCommandIT {
         .containsExactly("4096\t~/x.link", "0\t~/a", "4096\ttotal");
     assertThat(readOutput("du -a --inodes ~/a/b"))
         .containsExactly("1\t~/a/b/y.bam", "1\t~/a/b/z.txt", "3\t~/a/b");
+  }
+
+  /** NUL and the next line's size {@code 90} have the form of an escaped byte of a name. */
+  @Test
+  void writesEachNulTerminatorToStandardOutputOfProcess() throws IOException {
+    String file = SharedCluster.createDirectory() + "/f";
+    try (SpateClient client = SharedCluster.connect()) {
+      client.create(file);
+      client.setAttributes(file, new AttributeChanges().setSize(90));
+    }
+    assertThat(Cli.run(SharedCluster.get(), "fs", "du", "-bc0", file).requireOutput())
+        .isEqualTo("90\t" + file + "\0" + "90\ttotal\0");
+    assertThat(Cli.run(SharedCluster.get(), "fs", "find", file, "--print0").requireOutput())
+        .isEqualTo(file + "\0");
   }
 
   private static Cli.Result runFs(String arguments) throws IOException {

@@ -101,7 +101,8 @@ final class DuCommand extends ScanCommand {
   @Override
   void finishOperands() throws IOException {
     if (printsTotal) {
-      printText(formatTotal("total", grandTotal) + "\ttotal" + (nulTerminated ? '\0' : '\n'));
+      addLine(formatTotal("total", grandTotal) + "\t", "total", nulTerminated);
+      flushOutput();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.spatefs.cli.fs;
 
+import io.spatefs.cli.ByteNames;
 import io.spatefs.cli.Terminal;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
@@ -40,7 +41,7 @@ abstract class ScanCommand extends OperandCommand implements ScanVisitor {
     output
         .append(prefix)
         .append(outputIsTerminal && !nulTerminated ? Terminal.replaceControlCharacters(path) : path)
-        .append(nulTerminated ? '\0' : '\n');
+        .append(nulTerminated ? ByteNames.ESCAPED_NUL : "\n");
   }
 
   @Override
@@ -65,7 +66,7 @@ abstract class ScanCommand extends OperandCommand implements ScanVisitor {
     }
   }
 
-  private void flushOutput() throws IOException {
+  final void flushOutput() throws IOException {
     if (!output.isEmpty()) {
       if (outputIsTerminal) {
         eraseProgress();
