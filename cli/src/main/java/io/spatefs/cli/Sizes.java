@@ -32,6 +32,11 @@ public final class Sizes {
 
   /** Throws {@link IllegalArgumentException}, which names {@code option}, for anything else. */
   public static long parseSize(String option, String text) {
+    return parseSize(option, text, RoundingMode.CEILING);
+  }
+
+  /** {@code rounding} applies to a fraction of a byte. */
+  public static long parseSize(String option, String text, RoundingMode rounding) {
     Matcher matcher = SIZE.matcher(text.strip());
     checkArgument(
         matcher.matches(),
@@ -43,7 +48,7 @@ public final class Sizes {
     BigInteger size =
         new BigDecimal(matcher.group(1))
             .multiply(BigDecimal.valueOf(1L << shift))
-            .setScale(0, RoundingMode.CEILING)
+            .setScale(0, rounding)
             .toBigInteger();
     checkArgument(size.bitLength() < Long.SIZE, "%s is '%s'; expected less than 8E", option, text);
     return size.longValue();

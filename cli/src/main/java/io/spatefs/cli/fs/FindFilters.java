@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.math.LongMath;
 import io.spatefs.cli.Sizes;
 import io.spatefs.protocol.wire.EntryFilter;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -70,14 +71,16 @@ final class FindFilters {
   private static void addSizeBounds(EntryFilter.Builder filter, String text) {
     boolean greater = text.startsWith("+");
     boolean less = text.startsWith("-");
-    long size = Sizes.parseSize("--size", greater || less ? text.substring(1) : text);
+    String number = greater || less ? text.substring(1) : text;
+    long floor = Sizes.parseSize("--size", number, RoundingMode.FLOOR);
+    long ceiling = Sizes.parseSize("--size", number);
     if (!less) {
       filter.setMinSize(
-          Math.max(filter.getMinSize(), LongMath.saturatedAdd(size, greater ? 1 : 0)));
+          Math.max(filter.getMinSize(), greater ? LongMath.saturatedAdd(floor, 1) : ceiling));
     }
     if (!greater) {
       long previous = filter.hasMaxSize() ? filter.getMaxSize() : Long.MAX_VALUE;
-      filter.setMaxSize(Math.min(previous, less ? size - 1 : size));
+      filter.setMaxSize(Math.min(previous, less ? ceiling - 1 : floor));
     }
   }
 

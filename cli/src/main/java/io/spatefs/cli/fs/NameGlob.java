@@ -1,5 +1,6 @@
 package io.spatefs.cli.fs;
 
+import io.spatefs.protocol.FileNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -21,7 +22,8 @@ final class NameGlob {
   /** Throws {@link IllegalArgumentException} for a malformed bracket expression. */
   static Predicate<String> compileGlob(String glob, boolean ignoreCase) {
     List<StringBuilder> segments = new ArrayList<>(List.of(new StringBuilder()));
-    for (String token : TOKEN.matcher(glob).results().map(MatchResult::group).toList()) {
+    for (String token :
+        TOKEN.matcher(collapseEscapes(glob)).results().map(MatchResult::group).toList()) {
       if (token.equals("*")) {
         segments.add(new StringBuilder());
       } else {
@@ -36,11 +38,28 @@ final class NameGlob {
     }
     int caseFlags = ignoreCase ? Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE : 0;
     try {
-      return Pattern.compile(regex.toString(), Pattern.DOTALL | caseFlags).asMatchPredicate();
+      Pattern pattern = Pattern.compile(regex.toString(), Pattern.DOTALL | caseFlags);
+      return name -> pattern.matcher(collapseEscapes(name)).matches();
     } catch (PatternSyntaxException e) {
       throw new IllegalArgumentException(
           "the pattern '" + glob + "' is invalid: " + e.getDescription(), e);
     }
+  }
+
+  /** Replaces the escape of each byte that is not UTF-8 by a lone surrogate, which no name has. */
+  private static String collapseEscapes(String text) {
+    if (text.indexOf(FileNames.ESCAPE) < 0) {
+      return text;
+    }
+    StringBuilder collapsed = new StringBuilder();
+    int index = 0;
+    while (index < text.length()) {
+      int value = text.charAt(index) == FileNames.ESCAPE ? FileNames.decodeEscape(text, index) : -1;
+      collapsed.append(
+          value < 0 ? text.charAt(index) : (char) (Character.MIN_LOW_SURROGATE + value));
+      index += value < 0 ? 1 : FileNames.ESCAPE_LENGTH;
+    }
+    return collapsed.toString();
   }
 
   private static String translateToken(String token) {
@@ -61,7 +80,12 @@ final class NameGlob {
   private static String translateBracketToken(MatchResult token) {
     if (token.group(1) != null) {
       String name = token.group(1).toUpperCase(Locale.ROOT) + token.group(2);
-      return "\\p{" + name.replace("Xdigit", "XDigit") + "}";
+      // Without the prefix Is, a class has only ASCII characters.
+      return switch (name) {
+        case "Digit", "Punct" -> "\\p{" + name + "}";
+        case "Xdigit" -> "\\p{XDigit}";
+        default -> "\\p{Is" + name + "}";
+      };
     }
     return token.group(3) != null ? "-" : quoteCharacter(token.group(4).codePointAt(0));
   }

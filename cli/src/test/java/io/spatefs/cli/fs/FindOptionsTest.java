@@ -1,8 +1,10 @@
 package io.spatefs.cli.fs;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.Scans;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryFilter;
@@ -34,6 +36,9 @@ class FindOptionsTest {
     "[-a], -, true",
     "[a&&b], &, true",
     "[[:digit:]x]*, 7z, true",
+    "[[:alpha:]][[:upper:]][[:lower:]][[:alnum:]], éÉéé, true",
+    "[![:alpha:]], é, false",
+    "[[:punct:]], $, true",
     "[a, [a, true",
     "[], [], true",
     "\\*, *, true",
@@ -44,6 +49,25 @@ class FindOptionsTest {
   })
   void matchesAsFnmatch(String glob, String name, boolean expected) {
     assertThat(NameGlob.compileGlob(glob, false).test(name)).isEqualTo(expected);
+  }
+
+  /** Each character of {@code glob} and {@code name} stands for its Latin-1 byte. */
+  @ParameterizedTest
+  @CsvSource({
+    "*9, café, false",
+    "*E*, café, false",
+    "caf?, café, true",
+    "caf???, café, false",
+    "caf[èé], café, true",
+    "caf[!é], café, false",
+    "caf[é], caf9, false",
+    "*é, café, true"
+  })
+  void matchesByteThatIsNotUtf8AsOneCharacter(String glob, String name, boolean expected) {
+    assertThat(
+            NameGlob.compileGlob(FileNames.escape(glob.getBytes(ISO_8859_1)), false)
+                .test(FileNames.escape(name.getBytes(ISO_8859_1))))
+        .isEqualTo(expected);
   }
 
   @Test
@@ -57,6 +81,7 @@ class FindOptionsTest {
   @CsvSource({
     "--size=+1K, 1024, 0, false", "--size=+1k, 1025, 0, true", "--size=-1, 0, 0, true",
     "--size=-0, 0, 0, false", "--size=1.5K, 1536, 0, true", "--size=+1 --size=-3, 3, 0, false",
+    "--size=+0.1K, 103, 0, true", "--size=-0.1K, 102, 0, true", "--size=0.1K, 103, 0, false",
     "--mtime=+2d, 0, 2.5, true", "--mtime=+2, 0, 2.5, false", "--mtime=+2, 0, 3.5, true",
     "--mtime=2, 0, 2.5, true", "--mtime=2, 0, 1.5, false", "--mtime=-12h, 0, 0.4, true",
     "--mtime=-12h, 0, 0.6, false", "--type=d, 0, 0, false", "--type=l --type=f, 0, 0, true"
