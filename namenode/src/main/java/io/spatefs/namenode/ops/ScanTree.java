@@ -90,7 +90,8 @@ public final class ScanTree extends ClientOperation {
       LocatedFile file = readFile(transaction);
       stopAtFollowedSymlink(file.parent(), file.attributes());
       ScanEntry.Builder entry = createEntry(file.attributes().toByteString(), false);
-      return reply.addScanPages(ScanPage.newBuilder().addEntries(entry));
+      // An earlier run may have failed its validation.
+      return reply.clearScanPages().addScanPages(ScanPage.newBuilder().addEntries(entry));
     }
     if (pageCount == 0) {
       // Only now, so that a refused or forwarded request verifies no signature.
