@@ -46,7 +46,9 @@ A change must follow all of its user's writes that have returned, and the mount 
 The writer then waits for one publication, which its `close` would have done anyway. Otherwise each change that starts meanwhile waits for half of one, and about as many start as are running. So the rule applies from two running changes on.
 A stream would get one write for each commit, so a write that follows another within the time of a publication stays buffered. An append qualifies only if its request is the whole call.
 
-The publication also ends the writer, if the write is not a whole number of pages. A wrong prediction costs a commit.
+At first the publication also ended the writer, if the write was not a whole number of pages. That is the first line of every redirected output. Until such a descriptor had registered again, it could not follow a rename
+through a freeze longer than the outcomes' retention, so its later writes failed. The writer now stays, and ends with a [deferred close](two-commits-per-file.md#an-empty-file), which costs a request and no commit.
+The rates in this file were measured before that.
 
 ## Link counts
 

@@ -11,6 +11,7 @@ import os
 import pathlib
 import statistics
 import sys
+import threading
 
 from mount_fixture import BOB, MountTest, run_as, run_as_mount_owner, run_tests
 
@@ -138,7 +139,7 @@ class WrittenFilesTest(MountTest):
             list(executor.map(run_job, range(6)))
 
     def test_concurrent_jobs_continue_files_after_their_first_write(self):
-        """Beside other jobs' changes, a first write is published at once and ends its writer's registration."""
+        """Beside other jobs' changes, a first write is published at once."""
 
         def run_job(job_index):
             for step in range(8):
@@ -154,6 +155,31 @@ class WrittenFilesTest(MountTest):
 
         with concurrent.futures.ThreadPoolExecutor(8) as executor:
             list(executor.map(run_job, range(8)))
+
+    def test_write_beside_other_changes_keeps_registration(self):
+        """Only a registration follows a rename while the mount is frozen for longer than the outcomes' retention."""
+        files = [self.enterContext(open(self.first / f"log-{index}", "wb", buffering=0)) for index in range(FILE_COUNT)]
+        stopped = threading.Event()
+
+        def repeat_change(directory):
+            directory.mkdir()
+            while not stopped.is_set():
+                directory.chmod(0o700)
+
+        with concurrent.futures.ThreadPoolExecutor(6) as executor:
+            changes = [executor.submit(repeat_change, self.first / f"busy-{index}") for index in range(6)]
+            try:
+                self.wait_until(lambda: all((self.first / f"busy-{index}").exists() for index in range(6)))
+                for file in files:
+                    file.write(b"line")
+            finally:
+                stopped.set()
+        for change in changes:
+            change.result()
+        # An earlier writer whose registration had ended would register again no later than this one.
+        self.open_and_close_duplicate()
+        self.wait_until(lambda: "OPEN_FOR_WRITE" in self.list_commits()["output"])
+        self.assertEqual([name for name, commits in self.list_commits().items() if "OPEN_FOR_WRITE" in commits], ["output"])
 
 
 if __name__ == "__main__":

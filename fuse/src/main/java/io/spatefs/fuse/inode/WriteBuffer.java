@@ -89,17 +89,17 @@ public final class WriteBuffer {
   /**
    * Runs {@code editor}, an asynchronous write whose request is unanswered. If it is {@code
    * contended}, it is published before it returns, so that the user's other changes need not wait
-   * for it. The writes of a stream stay buffered.
+   * for it. The writes of a stream stay buffered. The writer stays registered, or later writes
+   * could not follow a rename or be buffered during an outage.
    */
-  public void runAsynchronousEdit(boolean contended, boolean probablyLast, AppendGate.Action editor)
-      throws IOException {
+  public void runAsynchronousEdit(boolean contended, AppendGate.Action editor) throws IOException {
     synchronized (inode) {
       long startNanos = System.nanoTime();
       writingThrough = contended && !isDirty() && !series.isContinuedAt(startNanos);
       try {
         editor.run();
         if (writingThrough) {
-          tryCommitWrites(probablyLast ? new EarlyRelease.Attempt(null) : null);
+          tryCommitWrites();
         }
       } finally {
         series.recordWrite(startNanos, System.nanoTime(), writingThrough);
@@ -109,9 +109,9 @@ public final class WriteBuffer {
   }
 
   /** After a failure the write stays buffered, and its next publication reports the error. */
-  private void tryCommitWrites(EarlyRelease.@Nullable Attempt release) {
+  private void tryCommitWrites() {
     try {
-      commitWrites(release);
+      commitWrites();
     } catch (IOException e) {
       LOGGER.debug("the write to inode {} was not published at once", inode.getId(), e);
     }

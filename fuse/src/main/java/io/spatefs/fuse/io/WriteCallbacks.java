@@ -1,7 +1,5 @@
 package io.spatefs.fuse.io;
 
-import static io.spatefs.fuse.libfuse.FuseSession.PAGE_BYTES;
-
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -120,11 +118,8 @@ public record WriteCallbacks(
       if (descriptor.isSynchronous()) {
         openFiles.publishEdit(writer, thread, edit);
       } else {
-        // A buffered stream writes whole pages, except at its end.
         inode.writes.runAsynchronousEdit(
-            isContended(thread, descriptor),
-            /* probablyLast= */ !writer.readable && source.limit() % PAGE_BYTES != 0,
-            () -> openFiles.editFile(writer, thread, edit));
+            isContended(thread, descriptor), () -> openFiles.editFile(writer, thread, edit));
       }
       inode.cacheState.size.raiseSize(range.upperEndpoint());
       mappableFiles.recordWrite(inode, offset, range.upperEndpoint() - offset);
@@ -212,8 +207,7 @@ public record WriteCallbacks(
             inode.writes.runSynchronousEdit(thread, continuation, editor);
           } else {
             // A publication between the requests of a call would split it.
-            inode.writes.runAsynchronousEdit(
-                wholeCall && isContended(thread, descriptor), /* probablyLast= */ false, editor);
+            inode.writes.runAsynchronousEdit(wholeCall && isContended(thread, descriptor), editor);
           }
         });
     if (descriptor.isSynchronous() && part.direct() && lastPart) {

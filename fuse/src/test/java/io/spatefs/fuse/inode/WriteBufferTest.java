@@ -36,7 +36,7 @@ class WriteBufferTest {
 
   @Test
   void contendedWriteBlocksNoChangeAndIsPublishedBeforeItReturns() throws IOException {
-    inode.writes.runAsynchronousEdit(true, false, this::recordWrite);
+    inode.writes.runAsynchronousEdit(true, this::recordWrite);
 
     assertThat(blockingStates).containsExactly(false);
     assertThat(inode.writes.isDirty()).isFalse();
@@ -44,8 +44,8 @@ class WriteBufferTest {
 
   @Test
   void contendedWriteHidesNoEarlierWrite() throws IOException {
-    inode.writes.runAsynchronousEdit(false, false, this::recordWrite);
-    inode.writes.runAsynchronousEdit(true, false, this::recordWrite);
+    inode.writes.runAsynchronousEdit(false, this::recordWrite);
+    inode.writes.runAsynchronousEdit(true, this::recordWrite);
 
     assertThat(blockingStates).containsExactly(true, true);
     assertThat(inode.writes.hasWritesOf(THREAD.uid())).isTrue();
@@ -58,7 +58,6 @@ class WriteBufferTest {
             () ->
                 inode.writes.runAsynchronousEdit(
                     true,
-                    false,
                     () -> {
                       recordWrite();
                       throw new IOException("the disk is full");
