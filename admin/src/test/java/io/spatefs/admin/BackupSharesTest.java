@@ -112,6 +112,22 @@ class BackupSharesTest {
   }
 
   @Test
+  void shareBeginsANewGenerationAfterTheTimeoutWithoutACollector() throws Exception {
+    // Holds are then renewed every 250 ms.
+    Object[] arguments = {
+      "--shard=0/2", "--share-timeout=1ms", "--set=content.retention=1s", backup
+    };
+    source.runCommand(new BackupCommand(), arguments);
+    source.runCommand(new ImportCommand(), "--bulk", "--copy", "--tree", tree, "/later");
+    Thread.sleep(600);
+
+    arguments[0] = "--shard=1/2";
+    assertThat(source.runCommand(new BackupCommand(), arguments))
+        .contains("rows copied", "waits for the shares [0]");
+    assertThat(listHoldIds()).hasSize(1);
+  }
+
+  @Test
   void otherOptionsAreRefusedAndAWholeBackupReplacesTheGeneration() throws Exception {
     runShare("0/2");
 

@@ -20,6 +20,7 @@ import io.spatefs.store.StoreCut;
 import io.spatefs.store.StoreException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -84,11 +85,20 @@ public final class CollectionHold implements AutoCloseable {
     store.waitUntilAvailable();
     CollectionHold hold = new CollectionHold(store, id);
     hold.shared = true;
-    if (!hold.adoptLaterRow() || !hold.renewRow()) {
+    if (!hold.adoptLaterRow() || hold.isAbandoned(settings) || !hold.renewRow()) {
+      hold.release();
       return null;
     }
     hold.startRenewals(settings);
     return hold;
+  }
+
+  /** A collector expires holds only while it has garbage, so it may leave the row for ever. */
+  private synchronized boolean isAbandoned(Settings settings) {
+    Duration timeout =
+        Duration.of(row.getMinTimeoutMicros(), ChronoUnit.MICROS)
+            .plus(FileContents.getRenewalInterval(settings).multipliedBy(2));
+    return System.currentTimeMillis() - row.getRenewalMillis() > timeout.toMillis();
   }
 
   private void startRenewals(Settings settings) {
@@ -141,6 +151,7 @@ public final class CollectionHold implements AutoCloseable {
 
   private synchronized boolean renewRow() {
     do {
+      row.setRenewalMillis(System.currentTimeMillis());
       if ((pendingValue == null || replaceValue(pendingValue))
           && replaceValue(row.setRenewalCount(row.getRenewalCount() + 1).build().toByteString())) {
         return true;
