@@ -22,6 +22,12 @@ class PostgresFaultTest {
   private static final String WAITING_SESSIONS =
       " FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'spate'";
 
+  /** Omits the connections that only ask for the server's role, which are outside the pool. */
+  private static final String REUSED_SESSIONS_SQL =
+      """
+      SELECT FROM pg_stat_activity WHERE usename = 'ada' AND query NOT LIKE '%pg_control_system%'
+        AND query_start > greatest(backend_start, pg_conf_load_time()) + interval '3 s'""";
+
   @Test
   void acknowledgesOnlyWhatSurvivesFailover(@TempDir Path directory) throws IOException {
     try (var postgres = new TestPostgres();
@@ -106,6 +112,9 @@ class PostgresFaultTest {
       postgres.changeSetting("fsync", "off");
       commit = store.submitCommit(createCommit(0, 1, 2));
       assertRefused(cluster, commit, "fsync=off");
+      TestCluster.pollUntil(
+          "a pooled connection outlasts the refused probes",
+          () -> postgres.executeSql(REUSED_SESSIONS_SQL));
       postgres.executeSql("ALTER TABLE spate_shard_0.rows SET UNLOGGED");
       postgres.changeSetting("fsync", "on");
       assertRefused(cluster, commit, "unlogged table");

@@ -197,6 +197,11 @@ record DurabilityCheck(
     return true;
   }
 
+  /** Throws unless {@code connection} leads to the current primary. */
+  void requireCurrentPrimary(Connection connection) throws SQLException {
+    requireCurrentPrimary(queryText(connection, "SELECT " + PostgresHost.START_TIME_SQL));
+  }
+
   private Survey requireCurrentPrimary(String startTime) throws SQLException {
     Survey survey = selector.surveyHosts();
     if (!survey.getPrimaryState().detail().equals(startTime)) {

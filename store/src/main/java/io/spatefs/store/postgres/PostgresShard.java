@@ -129,16 +129,14 @@ final class PostgresShard implements AutoCloseable {
 
   private void runTask(SqlTask task) {
     try (Connection connection = schema.server().borrowConnection()) {
-      task.run(connection);
-      failure = "";
-    } catch (DurabilityCheck.NotDurableException e) {
-      String refusal = "commits are refused: " + e.getMessage();
-      if (!refusal.equals(writeRefusal)) {
-        LOGGER.error("Shard {}: {}", schema.shard(), refusal);
+      try {
+        task.run(connection);
+      } catch (DurabilityCheck.NotDurableException e) {
+        recordRefusal("commits are refused: " + e.getMessage());
+        // Reads continue on the pool's connections, unless another server has become the primary.
+        schema.server().getDurabilityCheck().requireCurrentPrimary(connection);
       }
-      writeRefusal = refusal;
       failure = "";
-      schema.server().evictConnections();
     } catch (SQLException | RuntimeException e) {
       if (!e.toString().equals(failure)) {
         LOGGER.warn("Shard {}: {}", schema.shard(), e.toString());
@@ -146,6 +144,13 @@ final class PostgresShard implements AutoCloseable {
       failure = e.toString();
       schema.server().evictConnections();
     }
+  }
+
+  private void recordRefusal(String refusal) {
+    if (!refusal.equals(writeRefusal)) {
+      LOGGER.error("Shard {}: {}", schema.shard(), refusal);
+    }
+    writeRefusal = refusal;
   }
 
   @Override
