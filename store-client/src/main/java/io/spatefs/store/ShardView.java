@@ -94,12 +94,16 @@ public record ShardView(
    */
   public boolean blocksCopy(StoreMember voter) {
     return (!isHealthy() || getMembers().size() > getVoterAddresses().size())
-        && nodes
-            .getOrDefault(voter.getAddress(), StoreNodeStatus.getDefaultInstance())
-            .getScan()
-            .getDamagesList()
-            .stream()
-            .anyMatch(damage -> damage.getFile().getShard() == shard && damage.getRepairable());
+        && hasDamagedRows(voter);
+  }
+
+  public boolean hasDamagedRows(StoreMember voter) {
+    return nodes
+        .getOrDefault(voter.getAddress(), StoreNodeStatus.getDefaultInstance())
+        .getScan()
+        .getDamagesList()
+        .stream()
+        .anyMatch(damage -> damage.getFile().getShard() == shard && damage.getRepairable());
   }
 
   /** Returns this view with the failed replicas whose nodes can still read their logs. */

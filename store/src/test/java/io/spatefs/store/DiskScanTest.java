@@ -26,7 +26,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Files are damaged while the nodes run. Only the last test reads the damaged rows. */
+/** Files are damaged while the nodes run. Only the last two tests read the damaged rows. */
 class DiskScanTest {
   private static final int VALUE_BYTES = 400_000;
 
@@ -61,18 +61,21 @@ class DiskScanTest {
     }
   }
 
+  private File findLargestFile(int node, String subdirectory, String suffix) throws IOException {
+    try (Stream<Path> files = Files.walk(cluster.getDataDirectory(node).resolve(subdirectory))) {
+      return files
+          .filter(path -> path.toString().endsWith(suffix))
+          .map(Path::toFile)
+          .max(Comparator.comparingLong(File::length))
+          .orElseThrow();
+    }
+  }
+
   /** Flips a bit of the largest file in {@code subdirectory} whose name has {@code suffix}. */
   private void damageFile(int node, String subdirectory, String suffix) throws IOException {
-    try (Stream<Path> files = Files.walk(cluster.getDataDirectory(node).resolve(subdirectory));
-        var file =
-            new RandomAccessFile(
-                files
-                    .filter(path -> path.toString().endsWith(suffix))
-                    .map(Path::toFile)
-                    .max(Comparator.comparingLong(File::length))
-                    .orElseThrow(),
-                "rw")) {
-      long offset = Math.min(VALUE_BYTES, file.length() / 2);
+    try (var file = new RandomAccessFile(findLargestFile(node, subdirectory, suffix), "rw")) {
+      // The ingestion has put the first and the last row into the block cache.
+      long offset = Math.min(VALUE_BYTES * 3 / 2, file.length() / 2);
       file.seek(offset);
       int original = file.read();
       file.seek(offset);
@@ -206,10 +209,34 @@ class DiskScanTest {
   @Test
   void replicaThatAReadHasFailedIsRepaired() throws IOException {
     startCluster("store.scan.interval=1d");
-    damageFile(1, "shard-0/snapshot", ".sst");
 
-    assertRowsAreIntact(1);
+    assertReadCausesRepair(1);
+  }
 
+  @Test
+  void sourceThatCannotReadItsSnapshotStaysInService() throws IOException {
+    startCluster("store.scan.interval=1d");
+    // The source of this repair saves a later snapshot, which the next repair can use as it is.
+    assertReadCausesRepair(0);
+    int source = getSnapshotIndex(1) > getSnapshotIndex(2) ? 1 : 2;
+    Files.delete(findLargestFile(source, "shard-0/snapshot", ".sst").toPath());
+
+    assertReadCausesRepair(3 - source);
+  }
+
+  private void assertReadCausesRepair(int node) throws IOException {
+    long damagedIndex = getSnapshotIndex(node);
+    damageFile(node, "shard-0/snapshot", ".sst");
+    assertRowsAreIntact(node);
     cluster.waitUntilHealthy();
+    assertThat(getSnapshotIndex(node)).isGreaterThan(damagedIndex);
+  }
+
+  private long getSnapshotIndex(int node) {
+    return Stream.of(cluster.getDataDirectory(node).resolve("shard-0/snapshot").toFile().list())
+        .filter(name -> name.matches("snapshot_\\d+"))
+        .mapToLong(name -> Long.parseLong(name.substring("snapshot_".length())))
+        .max()
+        .orElseThrow();
   }
 }

@@ -91,6 +91,8 @@ public final class ReplicaRepairer implements AutoCloseable {
     return voters.stream()
         .filter(voter -> !voter.equals(context.getMember()))
         .filter(voter -> view.getReplica(voter).getRole() != ReplicaStatus.Role.RECOVERING)
+        // Such a voter refuses the download, and is not repaired while this replica is FAILED.
+        .filter(voter -> !view.hasDamagedRows(voter))
         .filter(voter -> rejectedSources.getIfPresent(new Source(view.shard(), voter)) == null)
         .sorted(Comparator.comparing(voter -> view.getReplica(voter).getRole()));
   }
