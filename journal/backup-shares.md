@@ -26,6 +26,9 @@ The hold must last while no share runs, and cannot depend on one process.
 
 The row is also what decides whether a generation may be joined. A timeout in the directory would be a second clock that can disagree with the collector's.
 
+That alone was wrong: a collector reads the holds only while it has garbage. Without garbage or a collector, a share of the next day completed the previous day's cut and exited with 0.
+The row now has the holder's wall clock, and a share releases a row that is older than the timeout and two renewal intervals. A clock that is ahead can only replace a generation, whose running shares then fail.
+
 ## What the collector frees meanwhile
 
 A hold covered every garbage record of the files that existed at its cut. That included files that had been deleted before the cut, and so the whole backlog of one `content.retention`.

@@ -42,4 +42,20 @@ One node with 36 MB of table files and 18 MB of log, scanning every 5 s on a bus
 No page of the table files was in the page cache before or after. The effect on a burst's latency has not been measured.
 
 A byte of the leader's table file was overwritten ten times. In the second run the replacement began 3 s after the finding, and the replica was back in service 0.9 s later.
-The first time, closing and reopening it took 61 s, while the other two served the shard. That did not recur in the other nine, and its cause is unknown.
+The first time, closing and reopening it took 61 s, while the other two served the shard. That did not recur in the other nine.
+
+## The slow reopening
+
+Other stores on the machine kept syncing meanwhile, and 20,000 shutdowns of an executor with a keep-alive of 60 s never stalled. Twelve repairs after imports of 600,000 files took at most 3 s.
+After 1,500,000 files the last log segment was a recycled one, and stack dumps showed the supervisor in `LogSegment.hasRecordAfterEnd`, which read the stale rest of it through a mapping with `ByteBuffer.get(int)`.
+That took over 1 us of CPU time for each byte in a node with `-XX:TieredStopAtLevel=1`, but 0.2 s for 16 MiB in a new JVM; why the JVM differs is unknown. Every opening of a replica runs this search.
+
+| Search | Two reopenings on a busy machine |
+|---|---|
+| Byte by byte in the mapping | 60 s, 43 s |
+| **In an array, 256 KiB at a time** | 1 s, under 1 s |
+
+## A source that cannot read its snapshot
+
+Two replicas each lacked a snapshot file, and served from its other link. The repair of the third read that file from both, which failed them, so the shard had no leader.
+A source now [stays in service](bug-rebuild-stops-or-stalls-its-shard.md), refuses, and reports the file. The repair skips voters that report damaged rows, or it would retry the same one for ever.
