@@ -4,6 +4,7 @@ import io.spatefs.protocol.wire.ShardRoute;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What a store client knows of each shard's replicas and leader. It affects speed only. */
 final class ShardRoutes {
@@ -77,6 +78,13 @@ final class ShardRoutes {
 
     List<String> getReplicas() {
       return replicas;
+    }
+
+    /** Until a node has confirmed the replicas, all of them may be in one lost zone. */
+    List<String> listPossibleReplicas() {
+      return term == 0
+          ? Stream.concat(replicas.stream(), knownAddresses.stream()).distinct().toList()
+          : replicas;
     }
 
     /** Tries the replicas in turn, and then one other node, in case all of them have moved. */
