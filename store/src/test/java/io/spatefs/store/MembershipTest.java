@@ -104,16 +104,8 @@ class MembershipTest {
                 .mapToObj(cluster::getAddress)
                 .allMatch(
                     node -> cluster.executeOnNode(node, readState).getState().getSequence() == 1));
-    // With intact rows on a peer, the replica would be repaired. The logs stay intact.
-    for (int node = 0; node < 3; node++) {
-      try (var tableFiles =
-              Files.newDirectoryStream(
-                  cluster.getDataDirectory(node).resolve("shard-0/rows"), "*.sst");
-          var file = new RandomAccessFile(tableFiles.iterator().next().toFile(), "rw")) {
-        file.seek(file.length() / 2);
-        file.writeLong(0);
-      }
-    }
+    // With intact rows on a peer, the replica would be repaired.
+    invertTableBytes(0, 1, 2);
     String address = cluster.getAddress(2);
     Path shardDirectory = cluster.getDataDirectory(2).resolve("shard-0");
 
@@ -136,6 +128,7 @@ class MembershipTest {
         .anyMatch(problem -> problem.contains(".sst"));
 
     cluster.stopNodes(2);
+    invertTableBytes(0, 1);
     DurableFiles.deleteDirectory(shardDirectory);
     cluster.startInProcess(2);
     TestCluster.pollUntil(
@@ -143,6 +136,20 @@ class MembershipTest {
     assertThat(cluster.executeOnNode(address, read).getRows().getValuesList())
         .hasSize(3)
         .containsOnly(ByteString.copyFrom(value));
+  }
+
+  /** Damages the table file of shard 0 on each of {@code nodes}. A second call restores it. */
+  private void invertTableBytes(int... nodes) throws IOException {
+    for (int node : nodes) {
+      Path rows = cluster.getDataDirectory(node).resolve("shard-0/rows");
+      try (var tableFiles = Files.newDirectoryStream(rows, "*.sst");
+          var file = new RandomAccessFile(tableFiles.iterator().next().toFile(), "rw")) {
+        file.seek(file.length() / 2);
+        long stored = file.readLong();
+        file.seek(file.length() / 2);
+        file.writeLong(~stored);
+      }
+    }
   }
 
   private void loadTableFile(int partition, byte[] value) {
