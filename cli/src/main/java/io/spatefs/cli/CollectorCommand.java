@@ -12,6 +12,7 @@ import io.spatefs.client.content.ClusterMarker;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.ForeignDirectoryException;
 import io.spatefs.client.content.GarbageCollector;
+import io.spatefs.client.content.TrashCollector;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -29,6 +30,7 @@ import picocli.CommandLine.Option;
 final class CollectorCommand implements Callable<Integer> {
   private static final Logger LOGGER = LoggerFactory.getLogger(CollectorCommand.class);
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
+  private static final Duration PURGE_POLL_INTERVAL = Duration.ofSeconds(2);
   private static final Duration BACKFILL_PAGE_DELAY = Duration.ofMillis(50);
   private static final Duration BACKFILL_FAILURE_DELAY = Duration.ofSeconds(10);
   private static final Duration BACKFILL_INTERVAL = Duration.ofHours(6);
@@ -62,12 +64,7 @@ final class CollectorCommand implements Callable<Integer> {
     }
     blobStore.requireInitialized();
     try (SpateClient client = SpateClient.connect(settings)) {
-      GarbageCollector collector =
-          new GarbageCollector(
-              client,
-              blobStore,
-              settings.getDuration(Setting.CONTENT_RETENTION),
-              settings.getDuration(Setting.CONTENT_LEASE_TIMEOUT));
+      GarbageCollector collector = new GarbageCollector(client, blobStore, settings);
       if (!once) {
         if (!skipChecksums) {
           ChecksumBackfill backfill =
@@ -106,6 +103,8 @@ final class CollectorCommand implements Callable<Integer> {
       SpateClient client, GarbageCollector collector, Settings settings)
       throws ForeignDirectoryException, InterruptedException {
     Duration interval = settings.getDuration(Setting.CONTENT_COLLECTION_INTERVAL);
+    TrashCollector trash = new TrashCollector(client);
+    long purgeMicros = 0;
     boolean afterOutage = true;
     while (true) {
       long startNanos = System.nanoTime();
@@ -116,9 +115,15 @@ final class CollectorCommand implements Callable<Integer> {
           afterOutage = false;
           startNanos = System.nanoTime();
         }
-        long deletedCount = collector.collectAll();
-        if (deletedCount > 0) {
-          System.out.println("deleted " + deletedCount + " blobs");
+        reportDeletions(collector.collectAll());
+        while (interval.minusNanos(System.nanoTime() - startNanos).compareTo(PURGE_POLL_INTERVAL)
+            > 0) {
+          Thread.sleep(PURGE_POLL_INTERVAL);
+          long previousMicros = purgeMicros;
+          purgeMicros = trash.fetchLastPurgeMicros();
+          if (purgeMicros != previousMicros) {
+            reportDeletions(collector.collectPurged());
+          }
         }
       } catch (ForeignDirectoryException e) {
         throw e;
@@ -131,6 +136,12 @@ final class CollectorCommand implements Callable<Integer> {
       if (!afterOutage) {
         Thread.sleep(interval.minusNanos(System.nanoTime() - startNanos));
       }
+    }
+  }
+
+  private static void reportDeletions(long deletedCount) {
+    if (deletedCount > 0) {
+      System.out.println("deleted " + deletedCount + " blobs");
     }
   }
 }

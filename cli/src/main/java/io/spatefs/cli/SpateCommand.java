@@ -12,6 +12,7 @@ import io.spatefs.cli.security.SecretCommand;
 import io.spatefs.cli.security.TokenCommand;
 import io.spatefs.cli.status.StatusCommand;
 import io.spatefs.cli.status.TopCommand;
+import io.spatefs.cli.trash.TrashCommand;
 import io.spatefs.coordinator.CoordinatorCommand;
 import io.spatefs.fuse.MountCommand;
 import io.spatefs.platform.invoker.InvokerCommand;
@@ -46,6 +47,7 @@ public final class SpateCommand {
     subcommands.put("status", StatusCommand.class);
     subcommands.put("top", TopCommand.class);
     subcommands.put("fs", FsCommand.class);
+    subcommands.put("trash", TrashCommand.class);
 
     // Adapters.
     subcommands.put("mount", MountCommand.class);

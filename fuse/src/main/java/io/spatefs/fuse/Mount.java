@@ -50,6 +50,7 @@ import io.spatefs.fuse.page.PageCache;
 import io.spatefs.fuse.page.SizeResets;
 import io.spatefs.fuse.page.StatReplies;
 import io.spatefs.fuse.page.StoreRetriever;
+import io.spatefs.fuse.process.DeletionIds;
 import io.spatefs.fuse.request.ClockedClient;
 import io.spatefs.fuse.request.InodeLocator;
 import io.spatefs.fuse.request.InodeRequests;
@@ -194,6 +195,8 @@ final class Mount {
             changeOrder,
             directoryMoves,
             removals,
+            new DeletionIds(),
+            contents,
             kernelNames,
             entryReplies),
         new AttributeCallbacks(

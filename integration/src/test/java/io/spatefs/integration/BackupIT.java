@@ -268,6 +268,29 @@ class BackupIT {
   }
 
   @Test
+  void restoredClusterHasTheTrash(@TempDir Path backup, @TempDir Path tree) throws IOException {
+    try (LocalCluster source = FreshCluster.start("trash-source", createOptions());
+        SpateClient client = SpateClient.connect(source.loadSettings())) {
+      createFiles(source, client, tree);
+      client.link("/files/written", "/files/link");
+      client.delete("/files", true);
+      Cli.runInProcess(source, "backup", backup.toString()).requireOutput();
+    }
+    LocalCluster.deleteRecursively(tree);
+    ClusterOptions options = createOptions().setStoreOnly(true);
+    try (LocalCluster target = FreshCluster.start("trash-target", options)) {
+      Cli.runInProcess(target, "restore", backup.toString()).requireOutput();
+      options.setStoreOnly(false);
+      target.start();
+      assertThat(Cli.runInProcess(target, "trash", "restore", "/files").requireOutput())
+          .contains("restored 4 entries");
+      verifyFiles(target.loadSettings());
+      assertThat(Cli.runInProcess(target, "fsck", "--checksums").requireOutput())
+          .contains("fsck: clean");
+    }
+  }
+
+  @Test
   void interruptedRestoreIsRefusedUntilRepeated(@TempDir Path backup, @TempDir Path secondBackup)
       throws Exception {
     ClusterOptions options = createOptions().setStoreOnly(true);

@@ -10,6 +10,7 @@ import io.spatefs.admin.storage.LiveRows;
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
+import io.spatefs.client.TrashRequests;
 import io.spatefs.client.content.ContentStreams;
 import io.spatefs.client.content.ExternalSources;
 import io.spatefs.client.content.FileContents;
@@ -173,6 +174,7 @@ class ImportIT {
     Path deleted = Files.writeString(second.resolve("file"), "bytes");
     String top = SharedCluster.createDirectory() + "/owned";
     try (SpateClient client = SharedCluster.connect()) {
+      client.execute(TrashRequests.setRetention(SpatePath.parse(top).getParent(), Duration.ZERO));
       Cli.runInProcess(cluster, "import", "--tree=" + first, "--own-source", top).requireOutput();
       Cli.runInProcess(cluster, "import", "--abandon", top).assertError("not an unfinished");
       // The state before the import's last request.

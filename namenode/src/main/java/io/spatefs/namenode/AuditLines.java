@@ -94,6 +94,10 @@ final class AuditLines {
       line.put("size", changes.hasSize() ? changes.getSize() : request.getCreate().getSize());
     }
     putFlag(line, "clear_set_id", changes.getClearSetId());
+    if (request.getSetTrashRetention().hasRetentionSeconds()) {
+      line.put("retention_seconds", request.getSetTrashRetention().getRetentionSeconds());
+    }
+    putFlag(line, "purge", request.getExpireTrash().getPurge());
     if (request.hasSetLock()) {
       line.put("lock", request.getSetLock().getLock().getMode().name());
     }

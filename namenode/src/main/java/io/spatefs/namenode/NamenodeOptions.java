@@ -23,7 +23,8 @@ public record NamenodeOptions(
     int nameScanSize,
     int maxDirectInvalidations,
     int splitThreshold,
-    Duration outcomeRetention) {
+    Duration outcomeRetention,
+    boolean trashEnabled) {
 
   /** Takes a few milliseconds of a store thread, and returns 16 KiB. */
   private static final int NAME_SCAN_SIZE = 8192;
@@ -38,6 +39,7 @@ public record NamenodeOptions(
         NAME_SCAN_SIZE,
         settings.getInt(Setting.MAX_DIRECT_INVALIDATIONS, 0, Integer.MAX_VALUE),
         settings.getInt(Setting.SPLIT_RATE, 0, 10_000_000) * SplitPolicy.WINDOW_SECONDS,
-        settings.getDuration(Setting.OUTCOME_RETENTION));
+        settings.getDuration(Setting.OUTCOME_RETENTION),
+        settings.getBoolean(Setting.TRASH_ENABLED));
   }
 }

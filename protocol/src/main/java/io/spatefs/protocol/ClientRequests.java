@@ -24,6 +24,7 @@ public final class ClientRequests {
           READ_EXTENT_PAGE,
           GET_CLUSTER_IDENTITY,
           TEST_LOCK,
+          LIST_TRASH,
           SURVEY_PARTITIONS,
           COUNT_ENTRIES,
           SCAN,
@@ -37,6 +38,7 @@ public final class ClientRequests {
   public static boolean isBackground(ClientRequestOrBuilder request) {
     return request.hasCollectGarbage()
         || request.hasListContentRecords()
+        || request.hasExpireTrash()
         || request.hasSurveyPartitions()
         || request.getScan().getCursorsCount() > 0;
   }

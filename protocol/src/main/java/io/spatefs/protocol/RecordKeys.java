@@ -22,6 +22,8 @@ import java.nio.ByteBuffer;
  *            'p' 'd' transaction id            PendingRecord.decision
  *            'p' 'i' transaction id            PendingRecord.intent
  *            'p' 'r' directory id         PendingRecord.reclamation; a fragment's key ends with its partition
+ *            'r' directory id, name, 0, unique time   TrashRow
+ *            's' retention seconds, index   TrashRecord
  *            'v' token                    PinSet
  *            'w' directory id, name       when the entry's contents were last in use: 8 bytes, microseconds
  *            'x' page key                 ExtentPage
@@ -53,6 +55,8 @@ public final class RecordKeys {
   public static final byte IMPORT_PLAN_TAG = 'i';
   public static final byte IMPORT_MARKER_TAG = 'j';
   public static final byte PENDING_TAG = 'p';
+  public static final byte TRASH_ROW_TAG = 'r';
+  public static final byte TRASH_RECORD_TAG = 's';
   public static final byte PIN_SET_TAG = 'v';
   public static final byte MAINTENANCE_TAG = 'w';
   public static final byte PAGE_TAG = 'x';
@@ -60,6 +64,8 @@ public final class RecordKeys {
   public static final ByteString PENDING_END = ByteString.copyFrom(new byte[] {PENDING_TAG + 1});
 
   private static final int NAME_OFFSET = 1 + Long.BYTES;
+
+  private static final int TRASH_SUFFIX_BYTES = 1 + Long.BYTES;
 
   private RecordKeys() {}
 
@@ -106,6 +112,40 @@ public final class RecordKeys {
 
   public static ByteString encodeGarbageKey(long index) {
     return wrap(ByteBuffer.allocate(1 + Long.BYTES).put(GARBAGE_TAG).putLong(index));
+  }
+
+  /** Starts the keys of the trash rows of {@code name}, or if that is empty of the directory. */
+  public static ByteString encodeTrashPrefix(long directoryId, byte[] name) {
+    ByteBuffer prefix = allocateTrashKey(directoryId, name);
+    return wrap(name.length == 0 ? prefix : prefix.put((byte) 0));
+  }
+
+  /** {@code uniqueMicros} only distinguishes the rows of one name. A time repair leaves it. */
+  public static ByteString encodeTrashKey(long directoryId, byte[] name, long uniqueMicros) {
+    return wrap(allocateTrashKey(directoryId, name).put((byte) 0).putLong(uniqueMicros));
+  }
+
+  public static boolean isTrashKey(ByteString key) {
+    return key.size() > NAME_OFFSET + TRASH_SUFFIX_BYTES && key.byteAt(0) == TRASH_ROW_TAG;
+  }
+
+  public static ByteString decodeTrashName(ByteString key) {
+    return key.substring(NAME_OFFSET, key.size() - TRASH_SUFFIX_BYTES);
+  }
+
+  public static ByteString encodeTrashRecordKey(int retentionSeconds, long index) {
+    return wrap(
+        ByteBuffer.allocate(1 + Integer.BYTES + Long.BYTES)
+            .put(TRASH_RECORD_TAG)
+            .putInt(retentionSeconds)
+            .putLong(index));
+  }
+
+  private static ByteBuffer allocateTrashKey(long directoryId, byte[] name) {
+    return ByteBuffer.allocate(NAME_OFFSET + name.length + TRASH_SUFFIX_BYTES)
+        .put(TRASH_ROW_TAG)
+        .putLong(directoryId)
+        .put(name);
   }
 
   public static ByteString encodePinSetKey(ByteString token) {

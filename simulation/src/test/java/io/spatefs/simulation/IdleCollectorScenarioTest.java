@@ -11,9 +11,9 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.CollectGarbageRequest;
 import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.ListContentRecordsRequest;
-import io.spatefs.protocol.wire.NoArguments;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.SurveyRequest;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.store.InMemoryStore;
 import java.util.BitSet;
@@ -93,7 +93,7 @@ class IdleCollectorScenarioTest {
   private static int[] surveyContentRecords(Scenario scenario) {
     ClientReply reply =
         scenario.first.runOperation(
-            Requests.stat(SpatePath.ROOT).setSurveyPartitions(NoArguments.getDefaultInstance()));
+            Requests.stat(SpatePath.ROOT).setSurveyPartitions(SurveyRequest.getDefaultInstance()));
     assertThat(reply.getStatus()).isEqualTo(Status.OK);
     return BitSet.valueOf(reply.getContent().getSurvey().getWithContentRecords().toByteArray())
         .stream()

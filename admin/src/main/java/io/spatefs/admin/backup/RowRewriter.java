@@ -16,6 +16,7 @@ import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.Table;
+import io.spatefs.protocol.wire.TrashRow;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -56,6 +57,10 @@ record RowRewriter(
       case RecordKeys.ENTRY_TAG -> {
         EntryRow entry = EntryRow.parseFrom(value);
         yield entry.hasContent() ? rewriteEntry(entry).toByteString() : value;
+      }
+      case RecordKeys.TRASH_ROW_TAG -> {
+        TrashRow row = TrashRow.parseFrom(value);
+        yield row.toBuilder().setEntry(rewriteEntry(row.getEntry())).build().toByteString();
       }
       case RecordKeys.PENDING_TAG -> {
         PendingRecord record = PendingRecord.parseFrom(value);

@@ -8,10 +8,15 @@ import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.TrashRow;
 import java.util.List;
 
-/** An entry with its key, or an entry that an intent would write. */
+/** An entry with its key, an entry that an intent would write, or a file in the trash. */
 public record StoredEntry(ByteString key, EntryRow attributes, boolean intent) {
+  /** Stands for the key of a file in the trash. No path leads to it. */
+  private static final ByteString TRASH_KEY =
+      RecordKeys.encodeEntryKey(RecordKeys.ROOT_PARENT_ID, new byte[0]);
+
   /** Returns the entries that a row of the NAMESPACE table holds: none if it is malformed. */
   public static List<StoredEntry> decodeRow(ByteString key, ByteString value) {
     try {
@@ -27,6 +32,10 @@ public record StoredEntry(ByteString key, EntryRow attributes, boolean intent) {
       return RecordKeys.decodeDirectoryId(key) == FileLocks.LOCK_DIRECTORY_ID
           ? List.of()
           : List.of(new StoredEntry(key, EntryRow.parseFrom(value), false));
+    }
+    if (key.byteAt(0) == RecordKeys.TRASH_ROW_TAG) {
+      EntryRow entry = TrashRow.parseFrom(value).getEntry();
+      return entry.hasContent() ? List.of(new StoredEntry(TRASH_KEY, entry, false)) : List.of();
     }
     if (key.byteAt(0) != RecordKeys.PENDING_TAG) {
       return List.of();

@@ -31,12 +31,18 @@ import io.spatefs.protocol.wire.PinSet;
 import io.spatefs.protocol.wire.ProblemKind;
 import io.spatefs.protocol.wire.ScanSummary;
 import io.spatefs.protocol.wire.ScanSummary.PendingName;
+import io.spatefs.protocol.wire.TrashQueue;
+import io.spatefs.protocol.wire.TrashRecord;
+import io.spatefs.protocol.wire.TrashRow;
 import io.spatefs.store.RestoreMarker;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +58,11 @@ final class PartitionScanner {
   private final SummaryWriter writer;
   private final Problems problems = new Problems();
   private final Map<ByteString, PendingName.Builder> pendingNames = new LinkedHashMap<>();
+  private final Set<ByteString> preparedRowKeys = new HashSet<>();
   private PartitionHeader header = PartitionHeader.getDefaultInstance();
   private long pendingRecordCount;
 
+  private long trashRecordCount;
   private boolean rootStored;
 
   /** Without {@code files}, contents are not checked. */
@@ -97,6 +105,7 @@ final class PartitionScanner {
               "partition %d has %d pending records, but pending_record_count is %d"
                   .formatted(partition, pendingRecordCount, header.getPendingRecordCount()));
     }
+    checkTrashQueues();
     if (files != null) {
       writer.getSummary().setAdoptedCount(files.getAdoptedCount());
     }
@@ -124,6 +133,8 @@ final class PartitionScanner {
         case RecordKeys.BASE_FILTER_TAG ->
             writer.addBaseFilter(RecordKeys.decodeDirectoryId(key), value);
         case RecordKeys.GARBAGE_TAG -> requireParsable(Garbage.parser(), value);
+        case RecordKeys.TRASH_ROW_TAG -> visitTrashRow(key, TrashRow.parseFrom(value));
+        case RecordKeys.TRASH_RECORD_TAG -> visitTrashRecord(key, TrashRecord.parseFrom(value));
         case RecordKeys.PAGE_TAG -> requireParsable(ExtentPage.parser(), value);
         case RecordKeys.PIN_SET_TAG -> requireParsable(PinSet.parser(), value);
         case RecordKeys.IMPORT_PLAN_TAG -> visitImportPlan(ImportPlan.parseFrom(value));
@@ -175,6 +186,11 @@ final class PartitionScanner {
     if (record.hasDecision()) {
       writer.getSummary().addDecisions(record.getDecision());
     } else if (record.hasIntent()) {
+      record
+          .getIntent()
+          .getWrites()
+          .getRowsList()
+          .forEach(row -> preparedRowKeys.add(row.getKey()));
       for (Intent intent : Intents.splitByEntry(record.getIntent())) {
         ByteString entryKey =
             RecordKeys.encodeEntryKey(intent.getDirectoryId(), intent.getName().toByteArray());
@@ -193,6 +209,57 @@ final class PartitionScanner {
               .setId(record.getReclamation().getDirectoryId())
               .setChildPartition(record.getReclamation().getChildPartition())
               .build());
+    }
+  }
+
+  private void visitTrashRow(ByteString key, TrashRow row) {
+    checkArgument(RecordKeys.isTrashKey(key), "the key has no name");
+    checkArgument(
+        row.getEntry().getId() >= RecordKeys.composeId(0, 1),
+        "id %s is reserved",
+        row.getEntry().getId());
+    checkArgument(
+        row.hasDeletion() == (RecordKeys.decodeDirectoryId(key) != HardLinks.INODE_DIRECTORY_ID),
+        "exactly the inodes in the trash have no deletion");
+    checkArgument(
+        row.getEntry().getContent().getWritersCount() == 0, "a file in the trash has writers");
+    // A deleted directory's id belongs to its reclamation record.
+    if (row.getEntry().getType() != EntryType.DIRECTORY
+        && !HardLinks.isLink(row.getEntry())
+        && !preparedRowKeys.contains(key)) {
+      writer.addId(row.getEntry().getId());
+    }
+  }
+
+  private void visitTrashRecord(ByteString key, TrashRecord record) {
+    trashRecordCount++;
+    checkArgument(
+        header.getTrashQueuesList().stream().anyMatch(queue -> containsKey(queue, key)),
+        "the header has no trash queue with this index");
+    checkArgument(
+        Stream.concat(record.getKeysWithContentsList().stream(), record.getOtherKeysList().stream())
+            .allMatch(RecordKeys::isTrashKey),
+        "the record lists a key that is not a trash row's");
+  }
+
+  private static boolean containsKey(TrashQueue queue, ByteString key) {
+    long index = key.substring(key.size() - Long.BYTES).asReadOnlyByteBuffer().getLong();
+    return index >= queue.getStartIndex()
+        && index < queue.getEndIndex()
+        && key.equals(RecordKeys.encodeTrashRecordKey(queue.getRetentionSeconds(), index));
+  }
+
+  private void checkTrashQueues() {
+    long expectedCount =
+        header.getTrashQueuesList().stream()
+            .mapToLong(queue -> queue.getEndIndex() - queue.getStartIndex())
+            .sum();
+    if (trashRecordCount != expectedCount) {
+      problems.addProblem(
+          ProblemKind.HEADER_MISMATCH,
+          () ->
+              "partition %d has %d trash records, but its trash_queues have %d"
+                  .formatted(partition, trashRecordCount, expectedCount));
     }
   }
 

@@ -45,6 +45,16 @@ final class SummaryWriter {
       positions.add(position);
       addChild(parentId, position, attributes);
     }
+    flushIfFull();
+  }
+
+  /** Adds an id that has no place in the tree. */
+  void addId(long id) {
+    positions.add(IdSet.toPosition(id));
+    flushIfFull();
+  }
+
+  private void flushIfFull() {
     if (positions.size() + summary.getLinkBalancesCount() >= MAX_ENTRIES_PER_SUMMARY) {
       flush();
     }

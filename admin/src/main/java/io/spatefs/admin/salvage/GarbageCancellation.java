@@ -9,6 +9,7 @@ import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Garbage;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -24,14 +25,16 @@ final class GarbageCancellation {
         Multimaps.index(entries.listGarbage(), queued -> queued.garbage().getFileId());
     Set<QueuedGarbage> usedRecords = ConcurrentHashMap.newKeySet();
     if (!recordsByFileId.isEmpty()) {
-      entries.scanEntries(
+      BiConsumer<Location, EntryRow> visitor =
           (location, entry) -> {
             for (QueuedGarbage queued : recordsByFileId.get(entry.getId())) {
               if (mayUse(location, entry, queued) && !removed.test(location)) {
                 usedRecords.add(queued);
               }
             }
-          });
+          };
+      entries.scanEntries(visitor);
+      entries.scanTrashedEntries(visitor);
     }
     return usedRecords;
   }

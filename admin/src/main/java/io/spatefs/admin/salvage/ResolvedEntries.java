@@ -10,6 +10,8 @@ import io.spatefs.admin.storage.Intents;
 import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.admin.task.TaskForker;
+import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Decision;
 import io.spatefs.protocol.wire.EntryRow;
@@ -17,8 +19,11 @@ import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.Intent;
+import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.PreparedWrites;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.protocol.wire.TrashRow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -169,6 +174,37 @@ final class ResolvedEntries {
         });
   }
 
+  /** Calls {@code visitor}, on one thread at a time, with the entries in the trash but links. */
+  void scanTrashedEntries(BiConsumer<Location, EntryRow> visitor) {
+    Map<RecordKey, TrashRow> prepared = new HashMap<>();
+    decidedIntents.forEach(
+        (key, intent) ->
+            intent.getWrites().getRowsList().stream()
+                .filter(row -> row.getTable() == Table.NAMESPACE)
+                .filter(row -> RecordKeys.isTrashKey(row.getKey()))
+                .forEach(
+                    row ->
+                        prepared.put(
+                            new RecordKey(key.partition(), row.getKey()),
+                            Messages.parse(TrashRow.parser(), row.getValue()))));
+    BiConsumer<RecordKey, TrashRow> rowVisitor =
+        (key, row) -> {
+          EntryRow entry = row.getEntry();
+          if (row.hasEntry() && !HardLinks.isLink(entry)) {
+            visitor.accept(new Location(key.partition(), key.key()), entry);
+          }
+        };
+    scanRecords(
+        RecordKeys.TRASH_ROW_TAG,
+        TrashRow.parser(),
+        (key, row) -> {
+          if (!prepared.containsKey(key)) {
+            rowVisitor.accept(key, row);
+          }
+        });
+    prepared.forEach(rowVisitor);
+  }
+
   List<QueuedGarbage> listGarbage() {
     List<QueuedGarbage> records = new ArrayList<>();
     BiConsumer<RecordKey, Garbage> collector =
@@ -222,6 +258,8 @@ final class ResolvedEntries {
     decidedIntents.forEach(
         (key, intent) -> {
           if (garbageByIntent.containsKey(key)
+              || intent.getWrites().getRowsList().stream()
+                  .anyMatch(row -> values.containsKey(new Location(key.partition(), row.getKey())))
               || Intents.splitByEntry(intent).stream()
                   .anyMatch(write -> values.containsKey(getLocation(key, write)))) {
             writer.accept(
@@ -242,6 +280,10 @@ final class ResolvedEntries {
           .setValue(
               values.getOrDefault(getLocation(key, write), write.getAttributes().toByteString()));
     }
+    // The only rows among the values are trash rows to remove.
+    writes.getRowsBuilderList().stream()
+        .filter(row -> values.containsKey(new Location(key.partition(), row.getKey())))
+        .forEach(Mutation.Builder::clearValue);
     intent.getWrites().getGarbageList().stream()
         .filter(garbage -> !usedGarbage.contains(garbage))
         .forEach(writes::addGarbage);

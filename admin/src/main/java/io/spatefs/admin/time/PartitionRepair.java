@@ -52,6 +52,12 @@ public final class PartitionRepair {
         });
     return CallerIdTimes.retainExpiredTimes(header, plan.getNowMicros())
         .clearTimeRepair()
+        .clearLastPurgeMicros()
+        .clearTrashQueues()
+        .addAllTrashQueues(
+            header.getTrashQueuesList().stream()
+                .map(queue -> queue.toBuilder().clearOldestMicros().build())
+                .toList())
         .setTimeEpoch(plan.getTimeEpoch())
         .setOutcomeHorizonMicros(Math.min(header.getOutcomeHorizonMicros(), plan.getNowMicros()))
         .setNewestOutcomeMicros(Math.min(header.getNewestOutcomeMicros(), plan.getNowMicros()))

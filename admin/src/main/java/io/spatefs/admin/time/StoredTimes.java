@@ -12,6 +12,8 @@ import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.PinSet;
 import io.spatefs.protocol.wire.StagedPublication;
+import io.spatefs.protocol.wire.TrashRecord;
+import io.spatefs.protocol.wire.TrashRow;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -56,6 +58,22 @@ final class StoredTimes {
         Garbage garbage = Messages.parse(Garbage.parser(), value);
         yield garbage.toBuilder()
             .setTimestampMicros(delayStartMapper.applyAsLong(garbage.getTimestampMicros()))
+            .build()
+            .toByteString();
+      }
+      case RecordKeys.TRASH_ROW_TAG -> {
+        TrashRow.Builder row = Messages.parse(TrashRow.parser(), value).toBuilder();
+        row.setEntry(mapAttributes(row.getEntry(), timestampMapper, delayStartMapper))
+            .setTimeMicros(timestampMapper.applyAsLong(row.getTimeMicros()));
+        if (row.hasPreviousChangeMicros()) {
+          row.setPreviousChangeMicros(timestampMapper.applyAsLong(row.getPreviousChangeMicros()));
+        }
+        yield row.build().toByteString();
+      }
+      case RecordKeys.TRASH_RECORD_TAG -> {
+        TrashRecord record = Messages.parse(TrashRecord.parser(), value);
+        yield record.toBuilder()
+            .setTimeMicros(delayStartMapper.applyAsLong(record.getTimeMicros()))
             .build()
             .toByteString();
       }

@@ -16,6 +16,8 @@ import io.spatefs.protocol.wire.LockRow;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.PinSet;
 import io.spatefs.protocol.wire.StagedPublication;
+import io.spatefs.protocol.wire.TrashRecord;
+import io.spatefs.protocol.wire.TrashRow;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +58,15 @@ class StoredTimesTest {
                             .setRenewalMicros(delayStartMicros)))
             .build();
     return Map.of(
+        RecordKeys.TRASH_ROW_TAG,
+        TrashRow.newBuilder()
+            .setEntry(entry)
+            .setTimeMicros(timestampMicros)
+            .setPreviousChangeMicros(timestampMicros)
+            .build()
+            .toByteString(),
+        RecordKeys.TRASH_RECORD_TAG,
+        TrashRecord.newBuilder().setTimeMicros(delayStartMicros).build().toByteString(),
         RecordKeys.ENTRY_TAG,
         entry.toByteString(),
         RecordKeys.PENDING_TAG,

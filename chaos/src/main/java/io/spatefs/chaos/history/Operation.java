@@ -48,6 +48,7 @@ public record Operation(
           LIST,
           GET_CHILD_CHANGE_TIME,
           TEST_LOCK,
+          LIST_TRASH,
           LOCATE_ENTRY,
           SURVEY_PARTITIONS,
           COUNT_ENTRIES,

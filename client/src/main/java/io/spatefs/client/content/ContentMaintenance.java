@@ -1,5 +1,6 @@
 package io.spatefs.client.content;
 
+import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.protocol.Partitioning;
@@ -12,10 +13,10 @@ import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.OpenForWriteRequest;
 import io.spatefs.protocol.wire.Pin;
 import io.spatefs.protocol.wire.SelectHeldFilesRequest;
+import io.spatefs.protocol.wire.SurveyRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -38,16 +39,17 @@ final class ContentMaintenance {
   private final long leaseTimeoutMicros;
   private final ExpiryClock expiryClock;
   private final ParallelTasks tasks;
+  private final TrashCollector trash;
+  private final long trashRetentionMicros;
 
   /** Fixed at the start of a pass, because an outage can delay any of its requests. */
   private long maxRenewalMicros;
 
   /**
    * The oldest pinned version of each open file that was opened before {@code completeMicros}, a
-   * time of {@code timeEpoch}. The garbage outside {@code garbagePartitions} is newer than that.
+   * time of {@code timeEpoch}. The garbage that {@code survey} omits is newer than that.
    */
-  record Pins(
-      PinnedVersions versions, long completeMicros, int timeEpoch, BitSet garbagePartitions) {
+  record Pins(PinnedVersions versions, long completeMicros, int timeEpoch, Survey survey) {
     boolean holds(Garbage garbage) {
       return versions.getMinVersion(garbage.getFileId() ^ garbage.getPinKey())
           < garbage.getVersion();
@@ -55,7 +57,13 @@ final class ContentMaintenance {
   }
 
   ContentMaintenance(
-      SpateClient client, BlobStore blobStore, Duration leaseTimeout, ParallelTasks tasks) {
+      SpateClient client,
+      BlobStore blobStore,
+      Duration leaseTimeout,
+      Duration trashRetention,
+      ParallelTasks tasks) {
+    trash = new TrashCollector(client);
+    trashRetentionMicros = TimeUnit.MICROSECONDS.convert(trashRetention);
     this.tasks = tasks;
     this.client = client;
     contents = new FileContents(client, blobStore);
@@ -68,8 +76,13 @@ final class ContentMaintenance {
         expiryClock.recordPass(fetchServerTime().getTimestampMicros()) + CLOCK_TOLERANCE_MICROS;
     List<EntryLocator> dueEntries = new ArrayList<>();
     Pins pins = readRecords(leaseTimeoutMicros, dueEntries);
-    if (dueEntries.isEmpty()) {
+    if (dueEntries.isEmpty() && pins.survey.withExpiredTrash().isEmpty()) {
       return pins;
+    }
+    try {
+      trash.expireRows(pins.survey.withExpiredTrash(), trashRetentionMicros);
+    } catch (OperationFailedException e) {
+      LOGGER.warn("expired trash is left for the next pass: {}", e.toString());
     }
     for (EntryLocator entry : dueEntries) {
       try {
@@ -81,6 +94,12 @@ final class ContentMaintenance {
     }
     contents.close();
     // Only pins that are read now allow this pass to collect what the maintenance has left.
+    return readRecords(leaseTimeoutMicros, new ArrayList<>());
+  }
+
+  /** Like {@link #startPass}, but expires nothing. */
+  Pins startPurgePass() throws IOException {
+    maxRenewalMicros = 0;
     return readRecords(leaseTimeoutMicros, new ArrayList<>());
   }
 
@@ -113,7 +132,12 @@ final class ContentMaintenance {
     PinnedVersions versions = new PinnedVersions(MAX_EXACT_PIN_COUNT);
     ClientReply start = fetchServerTime();
     LongAccumulator completeMicros = new LongAccumulator(Math::min, start.getTimestampMicros());
-    Survey survey = Survey.fetchSurvey(client);
+    Survey survey =
+        Survey.fetchSurvey(
+            client,
+            SurveyRequest.newBuilder()
+                .setDefaultTrashRetentionMicros(trashRetentionMicros)
+                .build());
     tasks.runAll(
         Survey.shufflePartitions(survey.withContentRecords()),
         partition -> {
@@ -136,7 +160,7 @@ final class ContentMaintenance {
             request.getListContentRecordsBuilder().setStartKey(page.getNextKey());
           } while (!request.getListContentRecords().getStartKey().isEmpty());
         });
-    return new Pins(versions, completeMicros.get(), start.getTimeEpoch(), survey.withGarbage());
+    return new Pins(versions, completeMicros.get(), start.getTimeEpoch(), survey);
   }
 
   private void maintainEntry(EntryLocator entry) throws IOException {

@@ -128,6 +128,11 @@ public final class FileContents implements AutoCloseable {
     leases.enableMountPins();
   }
 
+  /** Tells a mount's pins that the file {@code fileId} has lost a name. */
+  public void recordRemoval(long fileId) {
+    leases.releaseRetainedPin(fileId);
+  }
+
   SourceOpener getSourceOpener() {
     return sourceOpener;
   }

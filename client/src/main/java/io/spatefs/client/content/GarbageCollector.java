@@ -9,6 +9,7 @@ import io.spatefs.protocol.wire.CollectGarbageRequest;
 import io.spatefs.protocol.wire.ContentReply;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -42,13 +43,35 @@ public final class GarbageCollector {
         client, blobStore, retention, Settings.DEFAULTS.getDuration(Setting.CONTENT_LEASE_TIMEOUT));
   }
 
-  /** Writers and pins that have not been renewed for {@code leaseTimeout} expire. */
+  /**
+   * Writers and pins that have not been renewed for {@code leaseTimeout} expire. {@code retention}
+   * also applies to the trash, where no directory sets another.
+   */
   public GarbageCollector(
       SpateClient client, BlobStore blobStore, Duration retention, Duration leaseTimeout) {
+    this(client, blobStore, retention, leaseTimeout, retention);
+  }
+
+  public GarbageCollector(SpateClient client, BlobStore blobStore, Settings settings) {
+    this(
+        client,
+        blobStore,
+        settings.getDuration(Setting.CONTENT_RETENTION),
+        settings.getDuration(Setting.CONTENT_LEASE_TIMEOUT),
+        TrashCollector.getDefaultRetention(settings));
+  }
+
+  private GarbageCollector(
+      SpateClient client,
+      BlobStore blobStore,
+      Duration retention,
+      Duration leaseTimeout,
+      Duration trashRetention) {
     this.client = client;
     this.blobStore = new ClusterCheck(client).guardStore(blobStore);
     this.retention = retention;
-    maintenance = new ContentMaintenance(client, blobStore, leaseTimeout, requestTasks);
+    maintenance =
+        new ContentMaintenance(client, blobStore, leaseTimeout, trashRetention, requestTasks);
   }
 
   /**
@@ -62,13 +85,25 @@ public final class GarbageCollector {
   }
 
   /**
-   * Makes one pass: expires the dead writers, reads the pins, and collects the partitions that have
-   * garbage, in parallel. Returns the number of blobs deleted.
+   * Makes one pass: expires the dead writers and the trash, reads the pins, and collects the
+   * partitions that have garbage, in parallel. Returns the number of blobs deleted.
    */
   public long collectAll() throws IOException {
     Pass pass = startPass();
     requestTasks.runAll(
-        Survey.shufflePartitions(pass.pins.garbagePartitions()),
+        Survey.shufflePartitions(pass.pins.survey().withGarbage()),
+        partition -> collectQueue(partition, pass));
+    return pass.deleter.takeDeletedCount();
+  }
+
+  /**
+   * Like {@link #collectAll}, for the partitions that have purged garbage. It expires nothing, so
+   * it needs no {@link #awaitRenewals}.
+   */
+  public long collectPurged() throws IOException {
+    Pass pass = new Pass(createDeleter(), maintenance.startPurgePass());
+    requestTasks.runAll(
+        List.copyOf(pass.pins.survey().purgedEndIndexes().keySet()),
         partition -> collectQueue(partition, pass));
     return pass.deleter.takeDeletedCount();
   }
@@ -82,25 +117,29 @@ public final class GarbageCollector {
       currentPass = startPass();
     }
     lastPartition = partition;
-    if (currentPass.pins.garbagePartitions().get(partition)) {
+    if (currentPass.pins.survey().withGarbage().get(partition)) {
       collectQueue(partition, currentPass);
     }
     return currentPass.deleter.takeDeletedCount();
   }
 
   private Pass startPass() throws IOException {
-    // The deleter must precede all records, so that any later restore invalidates it.
-    GarbageDeleter deleter = new GarbageDeleter(client, blobStore.beginDeletion(), deletionTasks);
-    return new Pass(deleter, maintenance.startPass());
+    return new Pass(createDeleter(), maintenance.startPass());
+  }
+
+  /** Must precede the reading of all records, so that any later restore invalidates the result. */
+  private GarbageDeleter createDeleter() throws IOException {
+    return new GarbageDeleter(client, blobStore.beginDeletion(), deletionTasks);
   }
 
   private void collectQueue(int partition, Pass pass) throws IOException {
     ClientRequest.Builder request = ContentCalls.createRequest(partition);
     // An open file that the pins lack has only later garbage.
+    long maxMicros = pass.pins.completeMicros() - TimeUnit.MICROSECONDS.convert(retention);
     CollectGarbageRequest.Builder arguments =
         CollectGarbageRequest.newBuilder()
-            .setMaxTimestampMicros(
-                pass.pins.completeMicros() - TimeUnit.MICROSECONDS.convert(retention));
+            .setMaxTimestampMicros(maxMicros)
+            .setPurgedEndIndex(pass.pins.survey().purgedEndIndexes().getOrDefault(partition, 0L));
     while (true) {
       ClientReply reply = client.execute(request.setCollectGarbage(arguments));
       ContentReply page = reply.getContent();
@@ -113,7 +152,11 @@ public final class GarbageCollector {
       boolean[] collected =
           pass.deleter.deleteContents(
               page.getGarbageList(),
-              garbage -> pass.pins.holds(garbage) || heldIds.contains(garbage.getFileId()));
+              garbage ->
+                  garbage.getTimestampMicros()
+                          > (garbage.getPurged() ? pass.pins.completeMicros() : maxMicros)
+                      || pass.pins.holds(garbage)
+                      || heldIds.contains(garbage.getFileId()));
       arguments.clearDeferredIndexes().setCollectedEndIndex(page.getGarbageEndIndex());
       for (int offset = 0; offset < collected.length; offset++) {
         if (!collected[offset]) {

@@ -40,6 +40,8 @@ final class Leases {
   /** A burst of opens ends after one such interval without any. */
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(150);
 
+  private static final Duration PIN_RELEASE_DELAY = Duration.ofMillis(300);
+
   private static final int RENEWALS_PER_TIMEOUT = 4;
   private static final int MAX_RETAINED_PIN_COUNT = 256;
   private static final int MAX_PENDING_TASKS = 256;
@@ -68,6 +70,8 @@ final class Leases {
   private volatile boolean pinningAllFiles;
   private final AtomicBoolean renewalScheduled = new AtomicBoolean();
   private final AtomicBoolean idleCheckScheduled = new AtomicBoolean();
+
+  private final AtomicBoolean releaseScheduled = new AtomicBoolean();
 
   private interface Request {
     void send() throws SpateException;
@@ -150,6 +154,17 @@ final class Leases {
       }
     }
     trimRetainedPins();
+  }
+
+  /** Ends the retained pin of a deleted file soon, so that it delays no purge of the trash. */
+  void releaseRetainedPin(long fileId) {
+    synchronized (retainedHolders) {
+      PinHolder holder = retainedHolders.remove(fileId);
+      if (holder != null) {
+        removePin(holder);
+        scheduleTask(releaseScheduled, PIN_RELEASE_DELAY, this::storePins);
+      }
+    }
   }
 
   void addWriter(WriterRegistration writer) {
@@ -267,6 +282,15 @@ final class Leases {
 
   private void renewLeases() {
     trimRetainedPins();
+    boolean needed = storePins();
+    renewIdleWriters();
+    if (needed || !writers.isEmpty()) {
+      scheduleRenewal();
+    }
+  }
+
+  /** Returns whether they need another renewal. */
+  private boolean storePins() {
     boolean needed = false;
     for (PinGroup group : groups) {
       try {
@@ -276,10 +300,7 @@ final class Leases {
         needed = true;
       }
     }
-    renewIdleWriters();
-    if (needed || !writers.isEmpty()) {
-      scheduleRenewal();
-    }
+    return needed;
   }
 
   /** In parallel, because one commit after another would not reach all writers in time. */

@@ -2,6 +2,7 @@ package io.spatefs.fuse.name;
 
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.Requests;
+import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.fuse.cache.KernelNames;
 import io.spatefs.fuse.file.ChangeOrder;
@@ -24,10 +25,12 @@ import io.spatefs.fuse.libfuse.Stat;
 import io.spatefs.fuse.page.PageCache;
 import io.spatefs.fuse.page.SizeResets;
 import io.spatefs.fuse.page.StatReplies;
+import io.spatefs.fuse.process.DeletionIds;
 import io.spatefs.fuse.request.InodeLocator;
 import io.spatefs.fuse.request.InodeRequests;
 import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.DeleteRequest;
@@ -55,6 +58,8 @@ public record NamespaceCallbacks(
     ChangeOrder changeOrder,
     DirectoryMoves directoryMoves,
     Removals removals,
+    DeletionIds deletionIds,
+    FileContents contents,
     KernelNames kernelNames,
     EntryReplies entryReplies) {
   private static final int RENAME_NOREPLACE = 1;
@@ -241,14 +246,23 @@ public record NamespaceCallbacks(
     Caller caller = changeOrder.beginRemoval(request, link);
     try (KernelNames.NameChange change = kernelNames.beginRemoval(parentId, name)) {
       ClientReply reply =
-          requests.callOnLink(
-              caller,
-              link,
-              path ->
-                  Requests.delete(path, false)
-                      .setDelete(DeleteRequest.newBuilder().setExpectDirectory(directory)),
-              delete -> sendRemoval(caller, link, node, id -> delete.clone().setExpectedId(id)));
-      inodes.recordRemoval(FileSnapshot.decode(reply).attributes());
+          deletionIds.runRemoval(
+              request.getThread(),
+              deletionId ->
+                  requests.callOnLink(
+                      caller,
+                      link,
+                      path ->
+                          Requests.delete(path, false)
+                              .setDelete(
+                                  DeleteRequest.newBuilder()
+                                      .setExpectDirectory(directory)
+                                      .setDeletionId(deletionId)),
+                      delete ->
+                          sendRemoval(caller, link, node, id -> delete.clone().setExpectedId(id))));
+      Attributes removed = FileSnapshot.decode(reply).attributes();
+      inodes.recordRemoval(removed);
+      contents.recordRemoval(removed.getId());
       change.confirmChange(request.getThread());
       request.replySuccess();
     }

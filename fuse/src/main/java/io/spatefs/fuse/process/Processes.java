@@ -49,6 +49,11 @@ public final class Processes {
         .build(CacheLoader.from(reader::apply));
   }
 
+  /** Returns the process of a thread, or {@code threadId} if /proc does not show it. */
+  static long readProcessId(long threadId) {
+    return readStatus(threadId).map(ProcessStatus::id).orElse(threadId);
+  }
+
   public static boolean isRunning(long processId) {
     return Files.exists(Path.of("/proc/" + processId));
   }

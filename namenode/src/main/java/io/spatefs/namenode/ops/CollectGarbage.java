@@ -61,7 +61,13 @@ final class CollectGarbage extends ClientOperation {
       readPage(transaction, startIndex, reply);
     }
     for (Garbage garbage : readDeferredRecords(transaction, startIndex)) {
-      transaction.getWrites().addGarbage(garbage);
+      // A record that was returned early, for a purged one behind it, keeps its age.
+      boolean early =
+          !garbage.getPurged()
+              && garbage.getTimestampMicros() > request.getCollectGarbage().getMaxTimestampMicros();
+      transaction
+          .getWrites()
+          .addGarbage(early ? garbage : garbage.toBuilder().clearTimestampMicros().build());
     }
     if (startIndex > header.getGarbageStartIndex()) {
       transaction.getWrites().removeGarbageBefore(startIndex);
@@ -108,7 +114,9 @@ final class CollectGarbage extends ClientOperation {
                     .setMaxBytes(PAGE_BYTES))
             .getValuesList()) {
       Garbage garbage = Messages.parse(Garbage.parser(), value);
-      if (garbage.getTimestampMicros() > maxMicros || byteCount >= PAGE_BYTES) {
+      boolean precedesPurge =
+          startIndex + reply.getGarbageCount() < request.getCollectGarbage().getPurgedEndIndex();
+      if ((garbage.getTimestampMicros() > maxMicros && !precedesPurge) || byteCount >= PAGE_BYTES) {
         return;
       }
       byteCount += value.size();

@@ -6,9 +6,11 @@ import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Deletion;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Step;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes an entry. A directory's descendants become unreachable at once and are reclaimed later.
@@ -29,7 +31,9 @@ final class Delete extends UnlinkingOperation {
       Permissions.requireAccess(principal, location.directory(), Permissions.WRITE);
       redirectToInode(transaction, entry);
       location.removeEntry(transaction.getWrites());
-      return unlinkInode(transaction, location, entry);
+      Deletion deletion = createDeletion(transaction, path);
+      Disposal.disposeEntry(transaction, location, entry, deletion, 0);
+      return unlinkInode(transaction, location, entry, deletion);
     }
     Permissions.requireRemovable(principal, location.directory(), entry);
     if (entry.getType() == EntryType.DIRECTORY && !request.getDelete().getRecursive()) {
@@ -45,17 +49,24 @@ final class Delete extends UnlinkingOperation {
 
     location.removeEntry(transaction.getWrites());
     new InlineReclamation(transaction, MAX_INLINE_DESCENDANT_COUNT)
-        .disposeEntry(entry, request.getDelete().getRecursive() ? entry.getId() : 0);
+        .disposeEntry(
+            location,
+            entry,
+            createDeletion(transaction, path),
+            request.getDelete().getRecursive() ? entry.getId() : 0);
     return createReply(entry.toByteString());
   }
 
   @Override
   ClientReply.Builder runAtInode(Transaction transaction, EntryLocation location) {
+    Deletion deletion = createDeletion(transaction, path);
     Step removal =
-        Steps.createStep(location).setRemoveEntry(Step.RemoveEntry.getDefaultInstance()).build();
+        Steps.createStep(location, deletion)
+            .setRemoveEntry(Step.RemoveEntry.getDefaultInstance())
+            .build();
     EntryRow link = getRemovedLink(Steps.runStep(transaction, removal));
     requireExpectedEntry(link);
-    return unlinkInode(transaction, location, link);
+    return unlinkInode(transaction, location, link, deletion);
   }
 
   private void requireExpectedEntry(EntryRow entry) {
@@ -69,8 +80,9 @@ final class Delete extends UnlinkingOperation {
   }
 
   private ClientReply.Builder unlinkInode(
-      Transaction transaction, EntryLocation location, EntryRow link) {
+      Transaction transaction, EntryLocation location, EntryRow link, @Nullable Deletion deletion) {
     return createReply(
-        Inodes.unlink(transaction, link, Inodes.createConditions(principal, location.directory())));
+        Inodes.unlink(
+            transaction, link, Inodes.createConditions(principal, location.directory()), deletion));
   }
 }

@@ -1,11 +1,13 @@
 package io.spatefs.namenode.ops;
 
 import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.wire.Deletion;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * partition. That saves a reclamation record and two commits per directory.
  */
 final class InlineReclamation {
-  /** A removal writes its row about twice, as a departure and as garbage. */
+  /** A removal writes its row about twice, as a departure and as garbage or trash. */
   private static final int MAX_REMOVED_BYTES = 512 << 10;
 
   private final Transaction transaction;
@@ -53,18 +55,24 @@ final class InlineReclamation {
    * Like {@link Disposal#disposeEntry(Transaction, EntryRow)}, which gets what has to remain. See
    * {@code Reclamation.origin_id}.
    */
-  void disposeEntry(EntryRow unlinked, long originId) {
+  void disposeEntry(
+      EntryLocation location, EntryRow unlinked, @Nullable Deletion deletion, long originId) {
     Page children = findLocalChildren(unlinked);
     if (children == null) {
-      Disposal.disposeEntry(
-          transaction.getWrites(), unlinked, transaction.getTimeMicros(), originId);
+      Disposal.disposeEntry(transaction, location, unlinked, deletion, originId);
       return;
     }
     WriteSet writes = transaction.getWrites();
     recordRemoval(children.entries().size(), children.computeByteCount());
+    Deletion childDeletion = Deletions.enterDirectory(deletion, unlinked);
     for (CachedEntry child : children.entries()) {
-      writes.removeUnreachableEntry(unlinked, child.getName());
-      disposeEntry(child.getAttributes(), originId);
+      Name name = child.getName();
+      writes.removeUnreachableEntry(unlinked, name);
+      disposeEntry(
+          new EntryLocation(unlinked, name), child.getAttributes(), childDeletion, originId);
+    }
+    if (deletion != null) {
+      Trash.keepEntry(transaction, location, unlinked, deletion);
     }
     Departures.recordDeletion(writes, unlinked, transaction.getTimeMicros());
     writes.dropDirectory(unlinked.getId());

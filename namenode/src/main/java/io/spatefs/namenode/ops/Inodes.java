@@ -10,11 +10,13 @@ import io.spatefs.protocol.AttributeRules;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Deletion;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds and counts the inodes of {@link HardLinks}. An operation writes an inode after its last
@@ -98,10 +100,15 @@ final class Inodes {
    * operation must not read an inode that another partition unlinks: the step would wait for the
    * operation's own copy, and then lock it out.
    */
-  static ByteString unlink(Transaction transaction, EntryRow link, Step.Unlink.Builder conditions) {
+  static ByteString unlink(
+      Transaction transaction,
+      EntryRow link,
+      Step.Unlink.Builder conditions,
+      @Nullable Deletion deletion) {
     conditions.addFileIds(link.getId()).setChangeMicros(transaction.getTimeMicros());
     return Steps.runStep(
-            transaction, Steps.createStep(locateInode(link)).setUnlink(conditions).build())
+            transaction,
+            Steps.createStep(locateInode(link), deletion).setUnlink(conditions).build())
         .getAttributes();
   }
 
@@ -109,14 +116,16 @@ final class Inodes {
    * Counts the {@code links} of a deleted directory, whose inodes are in this partition, as
    * removed.
    */
-  static void unlinkUnreachable(Transaction transaction, List<EntryRow> links) {
+  static void unlinkUnreachable(
+      Transaction transaction, List<EntryRow> links, @Nullable Deletion deletion) {
     Step.Unlink.Builder unlink = Step.Unlink.newBuilder();
     links.stream().mapToLong(EntryRow::getId).sorted().forEach(unlink::addFileIds);
-    runUnlink(transaction, unlink.build());
+    runUnlink(transaction, unlink.build(), deletion);
   }
 
   /** Runs an unlink step in the partition of its inodes. */
-  static PartitionReply.Builder runUnlink(Transaction transaction, Step.Unlink step) {
+  static PartitionReply.Builder runUnlink(
+      Transaction transaction, Step.Unlink step, @Nullable Deletion deletion) {
     List<EntryLocation> locations =
         step.getFileIdsList().stream()
             .map(id -> locateInode(transaction.getPartitionIndex(), id))
@@ -134,11 +143,12 @@ final class Inodes {
             Permissions.WRITE);
       }
       reply.setAttributes(inode.toByteString());
+      EntryRow counted = TrashedLinks.countDeletion(inode, deletion, transaction.getTimeMicros());
       if (inode.getLinkCount() == 1) {
         writes.removeEntry(location.directory(), location.name());
-        Disposal.disposeEntry(transaction, inode);
+        Disposal.disposeInode(transaction, location, counted);
       } else {
-        EntryRow.Builder updated = inode.toBuilder().setLinkCount(inode.getLinkCount() - 1);
+        EntryRow.Builder updated = counted.toBuilder().setLinkCount(inode.getLinkCount() - 1);
         if (step.hasChangeMicros()) {
           updated.setCtimeMicros(
               AttributeRules.advanceCtime(

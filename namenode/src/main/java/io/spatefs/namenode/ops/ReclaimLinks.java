@@ -27,6 +27,12 @@ record ReclaimLinks(Step removal) implements Operation<PartitionReply.Builder> {
       if (link.exists()) {
         // Unlike removeUnreachableEntry, this waits for the intent of a repetition.
         transaction.getWrites().removeEntry(directory, name);
+        Disposal.disposeEntry(
+            transaction,
+            new EntryLocation(directory, name),
+            link.getAttributes(),
+            Steps.findDeletion(removal),
+            0);
         reply.getPageBuilder().addAttributes(link.getEncoded());
       }
     }
@@ -39,7 +45,8 @@ record ReclaimLinks(Step removal) implements Operation<PartitionReply.Builder> {
         transaction,
         Steps.runStep(transaction, removal).getPage().getAttributesList().stream()
             .map(link -> Messages.parse(EntryRow.parser(), link))
-            .toList());
+            .toList(),
+        Steps.findDeletion(removal));
     return PartitionReply.newBuilder().setStatus(Status.OK);
   }
 }

@@ -4,13 +4,16 @@ import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Deletion;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReplyOrBuilder;
 import io.spatefs.protocol.wire.Status;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operation that may remove or replace a link. It starts in the partition of its path, and is
@@ -53,6 +56,13 @@ abstract class UnlinkingOperation extends ClientOperation {
    * Any error returns the operation to {@link #runAtName}, which finds the error for the caller.
    */
   abstract ClientReply.Builder runAtInode(Transaction transaction, EntryLocation location);
+
+  /**
+   * Returns null unless the entry that the operation removes at {@code removed} goes to the trash.
+   */
+  final @Nullable Deletion createDeletion(Transaction transaction, SpatePath removed) {
+    return Deletions.createDeletion(transaction, request, principal, removed);
+  }
 
   /** Redirects the operation to the inode of {@code link}, unless it is or has been at an inode. */
   final void redirectToInode(Transaction transaction, EntryRow link) {

@@ -4,12 +4,17 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.partition.OwnedPartitions;
+import io.spatefs.namenode.partition.TrashQueues;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ExpireTrashRequest;
 import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
+import io.spatefs.protocol.wire.PartitionSurvey;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.SurveyRequest;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +28,7 @@ import java.util.stream.Stream;
  */
 final class SurveyPartitions implements Operation<ClientReply.Builder> {
   private final OwnedPartitions partitions;
+  private final SurveyRequest request;
 
   /** Lists content records. If there are none, surveys omit the partition until one is written. */
   static final class RecordScan implements Operation<ClientReply.Builder> {
@@ -56,11 +62,12 @@ final class SurveyPartitions implements Operation<ClientReply.Builder> {
     }
   }
 
-  SurveyPartitions(OwnedPartitions partitions, Principal principal) {
+  SurveyPartitions(OwnedPartitions partitions, SurveyRequest request, Principal principal) {
     if (!principal.superuser()) {
       throw new OperationException(Status.PERMISSION_DENIED);
     }
     this.partitions = partitions;
+    this.request = request;
   }
 
   @Override
@@ -79,7 +86,33 @@ final class SurveyPartitions implements Operation<ClientReply.Builder> {
         .setWithGarbage(encodePartitions(served.stream().filter(SurveyPartitions::hasGarbage)))
         .setWithContentRecords(
             encodePartitions(served.stream().filter(OwnedPartition::mayHaveContentRecords)));
+    describeTrash(
+        served, transaction.readClockMicros(), reply.getContentBuilder().getSurveyBuilder());
     return reply;
+  }
+
+  private void describeTrash(
+      List<OwnedPartition> served, long nowMicros, PartitionSurvey.Builder survey) {
+    ExpireTrashRequest limits =
+        ExpireTrashRequest.newBuilder()
+            .setTimeMicros(nowMicros)
+            .setDefaultRetentionMicros(request.getDefaultTrashRetentionMicros())
+            .build();
+    List<OwnedPartition> expired = new ArrayList<>();
+    for (OwnedPartition partition : served) {
+      PartitionHeaderOrBuilder header = partition.getLog().getHeader();
+      if (TrashQueues.findDueQueue(header, limits).isPresent()) {
+        expired.add(partition);
+      }
+      if (header.getPurgedGarbageEndIndex() > header.getGarbageStartIndex()) {
+        survey.putPurgedGarbageEndIndexes(partition.getIndex(), header.getPurgedGarbageEndIndex());
+      }
+      if (request.getWithTrashBytes() && header.getTrashBytes() != 0) {
+        survey.putTrashBytes(partition.getIndex(), header.getTrashBytes());
+      }
+      survey.setLastPurgeMicros(Math.max(survey.getLastPurgeMicros(), header.getLastPurgeMicros()));
+    }
+    survey.setWithExpiredTrash(encodePartitions(expired.stream()));
   }
 
   private static boolean hasGarbage(OwnedPartition partition) {

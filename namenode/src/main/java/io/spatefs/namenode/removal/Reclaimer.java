@@ -256,12 +256,16 @@ public final class Reclaimer {
   /** Has the owners of the inodes of {@code links} remove them from their directory (H3). */
   private void reclaimLinks(Item item, ListingPage links, Runnable onRoundEnd) {
     EntryRow directory = identifyDirectory(item.getReclamation()).build();
+    Step.Builder template = Step.newBuilder().setDirectory(directory);
+    if (item.getReclamation().hasDeletion()) {
+      template.setDeletion(item.getReclamation().getDeletion());
+    }
     Map<Integer, Step.Builder> removals = new TreeMap<>();
     for (int index = 0; index < Math.min(links.getNamesCount(), item.linkLimit); index++) {
       int partition =
           Messages.parse(EntryRow.parser(), links.getAttributes(index)).getInodePartition();
       removals
-          .computeIfAbsent(partition, _ -> Step.newBuilder().setDirectory(directory))
+          .computeIfAbsent(partition, _ -> template.clone())
           .getRemoveLinksBuilder()
           .addNames(links.getNames(index));
     }

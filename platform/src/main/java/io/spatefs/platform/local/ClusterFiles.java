@@ -46,6 +46,7 @@ public record ClusterFiles(Path directory) {
     }
     Files.createDirectories(directory);
     Map<Setting, String> allValues = new TreeMap<>(values);
+    allValues.putIfAbsent(Setting.TRASH_ENABLED, "true");
     if (allValues.putIfAbsent(Setting.SECRET_FILE, SECRET_FILE_NAME) == null) {
       ClusterSecret.generate().write(directory.resolve(SECRET_FILE_NAME));
     }

@@ -88,6 +88,7 @@ public final class ClusterChecker {
       throw new AssertionError("orphans: " + stored.findOrphans());
     }
     new PageChecker(cluster.getStore().getContents(), cluster.getPartitionCount()).checkPages();
+    TrashChecker.checkTrash(cluster.getStore().getContents(), cluster.getPartitionCount());
     runFsck(cluster);
   }
 

@@ -11,6 +11,7 @@ import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PageReference;
 import io.spatefs.protocol.wire.Table;
+import io.spatefs.protocol.wire.TrashRow;
 import io.spatefs.store.InMemoryStore;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +38,8 @@ final class PageChecker {
         switch (row.getKey().byteAt(0)) {
           case RecordKeys.ENTRY_TAG ->
               contents.add(Messages.parse(EntryRow.parser(), value).getContent());
+          case RecordKeys.TRASH_ROW_TAG ->
+              contents.add(Messages.parse(TrashRow.parser(), value).getEntry().getContent());
           case RecordKeys.GARBAGE_TAG ->
               garbageRecords.add(Messages.parse(Garbage.parser(), value));
           case RecordKeys.PAGE_TAG ->

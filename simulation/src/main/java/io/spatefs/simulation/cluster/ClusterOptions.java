@@ -64,6 +64,7 @@ public record ClusterOptions(
                 Setting.SPLIT_RATE,
                 scheduler.drawElement(List.of(0, 0, 1, 1, 2, MAX_DRAWN_SPLIT_RATE)))
             .with(Setting.MAX_DIRECT_INVALIDATIONS, instanceCount == 4 ? 0 : 2)
+            .with(Setting.TRASH_ENABLED, instanceCount != 3)
             .with(Setting.INSTANCE_LIFETIME, scheduler.drawBoolean(0.15) ? "3s" : "15m")
             .with(Setting.LEASE_DURATION, scheduler.drawBoolean(0.4) ? "100ms" : "250ms")
             .with(Setting.MAX_PENDING_OPERATIONS, scheduler.drawBoolean(0.1) ? 4 : 20_000)
@@ -119,6 +120,7 @@ public record ClusterOptions(
 
         // The random workload has few names, so the lowest rates stand for that many names.
         splitRate <= MAX_DRAWN_SPLIT_RATE ? splitRate : configured.splitThreshold(),
-        configured.outcomeRetention());
+        configured.outcomeRetention(),
+        configured.trashEnabled());
   }
 }

@@ -1,0 +1,61 @@
+package io.spatefs.cli.trash;
+
+import io.spatefs.client.SpateClient;
+import io.spatefs.client.content.TrashCollector;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.Timestamps;
+import java.io.IOException;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.concurrent.atomic.LongAdder;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "list",
+    description =
+        "Prints the time, user, size and path of each entry that was deleted at or below PATH.")
+final class ListCommand extends TrashSubcommand {
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss").withZone(ZoneId.systemDefault());
+
+  @Parameters(arity = "0..1", paramLabel = "PATH", description = "Default: /.")
+  String path = "/";
+
+  @Option(
+      names = "--total",
+      description = "Prints only the bytes of the whole trash, at once. For superusers.")
+  boolean totalOnly;
+
+  @Override
+  void run(SpateClient client, TrashWalker walker) throws IOException {
+    SpatePath top = SpatePath.parse(path);
+    if (totalOnly) {
+      if (!top.isRoot()) {
+        throw new IllegalArgumentException("--total takes no PATH");
+      }
+      printLine("total: " + new TrashCollector(client).countHeldBytes() + " bytes");
+      return;
+    }
+    LongAdder entryCount = new LongAdder();
+    LongAdder heldBytes = new LongAdder();
+    walker.visitTree(
+        top,
+        (entry, _) -> {
+          if (!entry.isRestored()) {
+            entryCount.increment();
+            heldBytes.add(entry.item().getHeldBytes());
+            printLine(
+                "%s %-8s %12d %s%s"
+                    .formatted(
+                        TIME.format(Timestamps.toInstant(entry.getDeletionMicros(), 0)),
+                        entry.item().getUser(),
+                        entry.attributes().getSize(),
+                        entry.getPath(),
+                        entry.isDirectory() ? "/" : ""));
+          }
+        });
+    printLine("total: %d entries, %d bytes".formatted(entryCount.sum(), heldBytes.sum()));
+  }
+}

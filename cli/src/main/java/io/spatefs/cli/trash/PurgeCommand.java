@@ -1,0 +1,85 @@
+package io.spatefs.cli.trash;
+
+import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.SpateClient;
+import io.spatefs.client.TrashRequests;
+import io.spatefs.client.content.DirectoryBlobStore;
+import io.spatefs.client.content.GarbageCollector;
+import io.spatefs.client.content.TrashCollector;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.util.concurrent.atomic.LongAdder;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "purge",
+    description = "Permanently removes what was deleted at or below PATH, and frees its space.")
+final class PurgeCommand extends TrashSubcommand {
+  @Parameters(arity = "0..1", paramLabel = "PATH", description = "Default: /.")
+  String path = "/";
+
+  @Option(
+      names = "--all",
+      description = "Empties the whole trash without walking the namespace. For superusers.")
+  boolean all;
+
+  @Override
+  void run(SpateClient client, TrashWalker walker) throws IOException {
+    SpatePath top = SpatePath.parse(path);
+    if (all) {
+      if (!top.isRoot()) {
+        throw new IllegalArgumentException("--all takes no PATH");
+      }
+      new TrashCollector(client).purgeAll();
+      printLine("purged the trash");
+    } else {
+      purgeTree(client, walker, top);
+    }
+    deleteBlobs(client);
+  }
+
+  private void purgeTree(SpateClient client, TrashWalker walker, SpatePath top) throws IOException {
+    LongAdder entryCount = new LongAdder();
+    LongAdder heldBytes = new LongAdder();
+    walker.visitTree(
+        top,
+        (entry, complete) -> {
+          // Its row is the only path to what remains below a directory.
+          if (!complete) {
+            return;
+          }
+          try {
+            client.execute(
+                TrashRequests.purge(entry.getPath(), entry.partition(), entry.item().getKey()));
+          } catch (OperationFailedException e) {
+            if (e.getStatus() == Status.NOT_FOUND) {
+              return;
+            }
+            throw e;
+          }
+          entryCount.add(entry.isRestored() ? 0 : 1);
+          heldBytes.add(entry.item().getHeldBytes());
+        });
+    printLine("purged %d entries, %d bytes".formatted(entryCount.sum(), heldBytes.sum()));
+    printUnreadableCount(walker);
+  }
+
+  /** The collector does this within seconds. A caller that has its rights need not wait for it. */
+  private void deleteBlobs(SpateClient client) {
+    Settings settings = config.loadSettings();
+    if (client.getPrincipal().superuser() && settings.isSet(Setting.CONTENT_DIRECTORY)) {
+      try {
+        DirectoryBlobStore blobStore = new DirectoryBlobStore(settings);
+        blobStore.requireInitialized();
+        new GarbageCollector(client, blobStore, settings).collectPurged();
+      } catch (IOException e) {
+        printNote("the collector will free the space: " + e.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package io.spatefs.interop;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@code spate trash} on what mounts and the command line have deleted. */
+class TrashIT extends MountFixture {
+  @Test
+  void undoesDeletions() throws IOException {
+    runPythonTests(
+        "mount_trash.py",
+        getTestMount("shared"),
+        getOperatorMount(),
+        TestCluster.SPATE,
+        cluster.getUserConfig("alice").toString(),
+        cluster.getUserConfig("bob").toString(),
+        cluster.getOperatorConfig().toString(),
+        cluster.getContentDirectory().toString());
+  }
+}

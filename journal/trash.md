@@ -1,0 +1,40 @@
+# Trash
+
+**Problem.** Undoing one `rm -rf` took a restore of the whole backup into a second cluster, and lost the files that were newer than the backup.
+
+**Decision.** A removal writes a row, keyed by its parent's id and its name, in its own commit. Reclamation writes the same rows, so a recursive delete and an `rm -rf` leave one representation.
+
+| Question | Chosen | Rejected, by reasoning; none was built |
+|---|---|---|
+| Where a deleted entry goes | An uncached row | A rename into a trash directory: a second partition and two-phase commit for most deletes. An entry of a hidden directory: deleted entries would evict live ones from the cache |
+| Where the retention is | In any directory's entry. A delete has its ancestors cached, and passes the result to steps and reclamation | A table by project id: another entry that all instances share, and no trash setting without a project |
+| Expiry | One queue for each retention, with one record per operation and its bounds in the header. A survey finds due partitions without a store read | A key by expiry time for each row: a second row per entry, a scan of every partition in each pass, and keys that `repair-time` would have to move |
+| Restore against expiry | Both lock the row's key and then read it. The restore runs in the row's partition, and adds the entry as a rename does | Steps on trash rows: an intent locks only entries |
+| Permissions | Each row has the modes of its parent and of its restrictive ancestors | The present modes: a later `chmod` would expose files that were deleted for that purpose, and a deleted directory has no path to check |
+| Which entries come back | Those with the top's deletion id: the request, or the process on a mount | A time window: it revives what was deleted a second earlier, and omits what a failover delayed |
+| Hard links | The inode counts its names in the trash and records their latest expiry | An exact count: each expiry would lock a hot inode for a two-phase commit |
+| A restored directory | A new id in the old child partition. Its row stays, and names that id | The old id: its owner may have reported it as removed (L8), and kernels have it as dead |
+| `content.retention` | If set, it is also the default retention, and time in the trash counts toward it | Independent times: `collector --once --set content.retention=0s` would stop freeing deleted files |
+| New and upgraded clusters | A new configuration has `trash.enabled=true` | A stored flag: an empty store is not a new cluster if a restore or a bulk import fills it |
+
+A purge must pass the garbage queue, whose reader stops at the first recent record. The header therefore has the index after the last purged record. The collector reads up to it, and appends the other records again with their times.
+It learns of a purge from a survey every 2 s.
+
+A mount keeps the pins of closed files for up to two minutes, which would hold a purged file that long. It now releases the pin of a file that it removes.
+
+The writers of a file are removed when it enters the trash. Otherwise an abandoned upload would hold its blobs for a day, and a writer that has discarded its blobs could publish them into the restored file.
+
+## Cost
+
+`pipeline` at 5,000 operations a second for 16 s, on a local cluster with two instances. Everything shared 4 cores of an overloaded machine. The runs alternate between `spate trash set /` with `none` and `inherit`, and put 0.11 entries per operation into the trash.
+
+| Per operation | No trash | Trash |
+|---|---|---|
+| Namenode CPU, µs | 145, 219, 154 | 131, 148, 248 |
+| Store CPU, µs | 148, 177, 141 | 151, 159, 202 |
+| Bytes that the three store processes wrote | 1,028, 1,111, 1,054 | 1,366, 1,520, 1,894 |
+
+The CPU figures vary by more than the target of 3%, so they neither show nor refute it. In a profile of one more run, 156 of the namenodes' 4,389 samples (3.6%) were in the trash's code, which omits its share of the commit.
+The store writes at least 30% more bytes, far more than I had guessed: a row is larger than the entry that it replaces, and the removal used to write only a key. `tasks` and the rate of expiry were not measured.
+
+Not tried: one row for all children that a commit reclaims in a directory, which would store their `Deletion` and their key prefix once.

@@ -1,0 +1,165 @@
+package io.spatefs.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.client.AttributeChanges;
+import io.spatefs.client.Requests;
+import io.spatefs.client.TrashRequests;
+import io.spatefs.client.core.ClientMode;
+import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.simulation.cluster.SimulatedClient;
+import io.spatefs.simulation.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The rules of the trash. */
+class TrashScenarioTest extends TrashFixture {
+  private final SpatePath directory = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
+  private final SpatePath other = scenario.makeDirectoryOnOtherInstance(directory);
+  private final SpatePath file = directory.resolve("file");
+
+  @Test
+  void deleteTakesOneCommit() {
+    run(createWithContents(file));
+    scenario.scheduler.runFor(Scheduler.SECOND);
+    AtomicInteger commitCount = new AtomicInteger();
+    scenario.cluster.getStore().setWriteListener(_ -> commitCount.incrementAndGet());
+
+    run(Requests.delete(file, false));
+
+    assertThat(readGarbageIds()).isEmpty();
+    assertThat(commitCount).hasValue(1);
+    assertThat(listRows(directory)).extracting(Row::path).containsExactly(file);
+  }
+
+  @Test
+  void nearestRetentionAppliesAndExpiryLeavesOnlyGarbage() {
+    run(TrashRequests.setRetention(directory, Duration.ofSeconds(10)));
+    run(TrashRequests.setRetention(other, Duration.ZERO));
+    long defaultId = createAndDelete(SpatePath.parse("/file"));
+    long keptId = createAndDelete(file);
+    long scratchId = createAndDelete(other.resolve("file"));
+
+    expireRows(Duration.ofDays(1));
+    assertThat(readGarbageIds()).containsExactly(scratchId);
+    expireRows(Duration.ZERO);
+    assertThat(readGarbageIds()).containsExactlyInAnyOrder(scratchId, defaultId);
+    scenario.scheduler.runFor(10 * Scheduler.SECOND);
+    expireRows(Duration.ofDays(1));
+
+    assertThat(readGarbageIds()).containsExactlyInAnyOrder(scratchId, defaultId, keptId);
+    assertThat(readValues(RecordKeys.TRASH_ROW_TAG)).isEmpty();
+    assertThat(readValues(RecordKeys.TRASH_RECORD_TAG)).isEmpty();
+  }
+
+  @Test
+  void nameInTheTrashKeepsAFileWhoseLastNameWasInScratch() {
+    run(TrashRequests.setRetention(other, Duration.ZERO));
+    long id = run(createWithContents(other.resolve("file"))).getId();
+    run(Requests.link(other.resolve("file"), file));
+    run(Requests.delete(file, false));
+    run(Requests.delete(other.resolve("file"), false));
+
+    run(listRows(directory).getFirst().createRestore(file));
+
+    assertThat(run(Requests.stat(file)))
+        .extracting(Attributes::getId, Attributes::getLinkCount, Attributes::getSize)
+        .containsExactly(id, 1, (long) FILE_BYTES);
+    assertThat(readGarbageIds()).isEmpty();
+  }
+
+  @Test
+  void recursiveDeleteOfASplitDirectoryKeepsEveryChild() {
+    List<SpatePath> children =
+        IntStream.range(0, 600).mapToObj(index -> other.resolve("f" + index)).toList();
+    children.forEach(child -> run(createWithContents(child)));
+    run(Requests.delete(other, true));
+    Row top = listRows(directory).getFirst();
+
+    List<Row> rows = listRows(scenario.second, other, top.getId());
+    run(top.createRestore(other));
+
+    assertThat(top.item().getFragmentPartitionsList()).hasSizeGreaterThan(1);
+    assertThat(rows).extracting(Row::path).containsExactlyInAnyOrderElementsOf(children);
+    assertThat(rows).allMatch(row -> row.item().getDeletionId() == top.item().getDeletionId());
+    assertThat(
+            scenario.runConcurrently(
+                rows.stream().map(row -> row.createRestore(row.path())).toList()))
+        .containsOnly(Status.OK);
+    assertThat(readValues(RecordKeys.TRASH_ROW_TAG)).hasSize(1);
+    assertThat(scenario.second.runOperation(top.createRestore(file)).getStatus())
+        .isEqualTo(Status.NOT_FOUND);
+  }
+
+  /** The directories are opened after the deletion, which must not matter. */
+  @ParameterizedTest
+  @CsvSource({
+    "755, 777, 644, true",
+    "700, 777, 644, false",
+    "755, 755, 644, false",
+    "755, 733, 644, false",
+    "755, 1777, 644, false",
+    "755, 777, 600, false"
+  })
+  void userNeedsTheRightsOfTheDeletion(
+      String ancestorMode, String parentMode, String fileMode, boolean permitted) {
+    SimulatedClient bob =
+        scenario.cluster.addClient(
+            new Principal("bob", List.of(), false, false), ClientMode.DIRECT);
+    for (String name : List.of("plain", "linked")) {
+      run(Requests.create(other.resolve(name), Integer.parseInt(fileMode, 8), false));
+    }
+    run(Requests.link(other.resolve("linked"), file));
+    setMode(directory, ancestorMode);
+    setMode(other, parentMode);
+    run(Requests.delete(other.resolve("plain"), false));
+    run(Requests.delete(other.resolve("linked"), false));
+    setMode(directory, "777");
+    setMode(other, "777");
+
+    assertThat(listRows(bob, other, 0)).hasSize(permitted ? 2 : 0);
+    for (Row row : listRows(other)) {
+      Status status = bob.runOperation(row.createRestore(row.path())).getStatus();
+      assertThat(status == Status.OK).isEqualTo(permitted);
+      assertThat(bob.runOperation(row.createPurge()).getStatus()).isNotEqualTo(Status.OK);
+    }
+    assertThat(listRows(other)).hasSize(permitted ? 0 : 2);
+    assertThat(run(Requests.stat(file)).getLinkCount()).isEqualTo(permitted ? 2 : 1);
+    assertThat(bob.runOperation(TrashRequests.setRetention(other, Duration.ZERO)).getStatus())
+        .isEqualTo(Status.PERMISSION_DENIED);
+  }
+
+  @Test
+  void malformedKeyChangesNothing() {
+    for (ByteString key :
+        List.of(
+            ByteString.EMPTY,
+            RecordKeys.encodeEntryKey(RecordKeys.ROOT_ID, new byte[20]),
+            RecordKeys.encodeTrashKey(HardLinks.INODE_DIRECTORY_ID, new byte[] {'1'}, 1))) {
+      assertThat(
+              scenario.runConcurrently(
+                  List.of(TrashRequests.restore(file, 0, key), TrashRequests.purge(file, 0, key))))
+          .containsOnly(Status.INVALID_ARGUMENT);
+    }
+  }
+
+  private void setMode(SpatePath path, String mode) {
+    run(new AttributeChanges().setMode(Integer.parseInt(mode, 8)).createRequest(path));
+  }
+
+  private long createAndDelete(SpatePath path) {
+    run(createWithContents(path));
+    return run(Requests.delete(path, false)).getId();
+  }
+}
