@@ -167,6 +167,25 @@ class ImportIT {
   }
 
   @Test
+  void refusesTheSourceOfADeletedFile(@TempDir Path directory) throws IOException {
+    LocalCluster cluster = SharedCluster.get();
+    Path tree = Files.createDirectory(directory.resolve("tree"));
+    Path alias = Files.createSymbolicLink(directory.resolve("alias"), directory).resolve("tree");
+    Files.writeString(tree.resolve("file"), "bytes");
+    String top = SharedCluster.createDirectory();
+    try (SpateClient client = SharedCluster.connect()) {
+      client.execute(TrashRequests.setRetention(SpatePath.parse(top), Duration.ofDays(1)));
+      Cli.runInProcess(cluster, "import", "--tree=" + tree, "--own-source", top + "/owned")
+          .requireOutput();
+      client.delete(top + "/owned/file", false);
+    }
+
+    Cli.runInProcess(cluster, "import", "--tree=" + alias, top + "/again")
+        .assertError("the collector will delete it");
+    Cli.runInProcess(cluster, "import", "--tree=" + tree, "--copy", top + "/again").requireOutput();
+  }
+
+  @Test
   void onlyAFinishedImportDeletesItsOwnedSource(@TempDir Path first, @TempDir Path second)
       throws IOException {
     LocalCluster cluster = SharedCluster.get();

@@ -141,6 +141,55 @@ class TrashScenarioTest extends TrashFixture {
   }
 
   @Test
+  void userPurgesOnlyEmptyDirectories() {
+    SimulatedClient bob =
+        scenario.cluster.addClient(
+            new Principal("bob", List.of(), false, false), ClientMode.DIRECT);
+    setMode(directory, "777");
+    setMode(other, "755");
+    run(createWithContents(other.resolve("file")));
+    run(Requests.delete(other, true));
+    Row top = listRows(bob, directory, 0).getFirst();
+
+    assertThat(bob.runOperation(top.createPurge()).getStatus()).isEqualTo(Status.NOT_EMPTY);
+    Row child = listRows(scenario.second, other, top.getId()).getFirst();
+    assertThat(bob.runOperation(top.createPurge()).getStatus()).isEqualTo(Status.NOT_EMPTY);
+    run(child.createPurge());
+    assertThat(bob.runOperation(top.createPurge()).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void directoryWithARetentionIsKeptBelowOneWithout() {
+    run(TrashRequests.setRetention(directory, Duration.ZERO));
+    run(TrashRequests.setRetention(other, Duration.ofDays(1)));
+    long id = run(createWithContents(other.resolve("file"))).getId();
+
+    long otherId = run(Requests.delete(other, true)).getId();
+    expireRows(Duration.ZERO);
+
+    assertThat(listRows(directory)).extracting(Row::getId).containsExactly(otherId);
+    assertThat(listRows(scenario.second, other, otherId))
+        .extracting(Row::getId)
+        .containsExactly(id);
+    assertThat(readGarbageIds()).isEmpty();
+  }
+
+  @Test
+  void purgeOfAnOverdueNameKeepsTheFileOfAnother() {
+    run(TrashRequests.setRetention(other, Duration.ofSeconds(1)));
+    long id = run(createWithContents(file)).getId();
+    run(Requests.link(file, other.resolve("file")));
+    run(Requests.delete(other.resolve("file"), false));
+    scenario.scheduler.runFor(2 * Scheduler.SECOND);
+    run(Requests.delete(file, false));
+
+    run(listRows(other).getFirst().createPurge());
+
+    assertThat(readGarbageIds()).isEmpty();
+    assertThat(run(listRows(directory).getFirst().createRestore(file)).getId()).isEqualTo(id);
+  }
+
+  @Test
   void malformedKeyChangesNothing() {
     for (ByteString key :
         List.of(

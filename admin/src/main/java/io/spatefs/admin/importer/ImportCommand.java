@@ -19,6 +19,7 @@ import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -126,7 +127,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private static boolean importBulk(Settings settings, ImportJob job, WorkShare share) {
+  private boolean importBulk(Settings settings, ImportJob job, WorkShare share) throws IOException {
     try (StoreAdmin store = new StoreAdmin(settings)) {
       var offlineStore = new OfflineStore(store, settings, share);
       RestoreMarker.requireAbsent(store);
@@ -135,14 +136,22 @@ public final class ImportCommand implements Callable<Integer> {
           job.contents().requireCluster(cut);
         }
       }
+      Path adopted = sourceOptions.findAdoptedDirectory();
+      if (adopted != null) {
+        new DeletedSources(adopted).requireNone(offlineStore.getRows());
+      }
       return new BulkImport(offlineStore, job).importShare();
     }
   }
 
-  private static boolean importOnline(Settings settings, ImportJob job) throws IOException {
+  private boolean importOnline(Settings settings, ImportJob job) throws IOException {
     try (SpateClient client = SpateClient.connect(settings);
         FileContents files =
             job.copied() ? new FileContents(client, job.contents().getBlobStore()) : null) {
+      Path adopted = sourceOptions.findAdoptedDirectory();
+      if (adopted != null) {
+        new DeletedSources(adopted).requireNone(client);
+      }
       OnlineImport.importTree(client, job, files);
       return true;
     }

@@ -168,6 +168,11 @@ final class SourceOptions {
             .formatted(directory, skipChecksums ? "change, chmod, link" : "change");
   }
 
+  /** Returns the directory that the imported files will depend on, if any. */
+  @Nullable Path findAdoptedDirectory() {
+    return copy || metadataOnly ? null : getSourceDirectory();
+  }
+
   private Adoption getAdoption() {
     if (metadataOnly) {
       return Adoption.NONE;

@@ -45,6 +45,7 @@ final class PurgeCommand extends TrashSubcommand {
 
   private void purgeTree(SpateClient client, TrashWalker walker, SpatePath top) throws IOException {
     LongAdder entryCount = new LongAdder();
+    LongAdder keptCount = new LongAdder();
     LongAdder heldBytes = new LongAdder();
     walker.visitTree(
         top,
@@ -60,12 +61,20 @@ final class PurgeCommand extends TrashSubcommand {
             if (e.getStatus() == Status.NOT_FOUND) {
               return;
             }
+            if (e.getStatus() == Status.NOT_EMPTY) {
+              keptCount.increment();
+              return;
+            }
             throw e;
           }
           entryCount.add(entry.isRestored() ? 0 : 1);
           heldBytes.add(entry.item().getHeldBytes());
         });
     printLine("purged %d entries, %d bytes".formatted(entryCount.sum(), heldBytes.sum()));
+    if (keptCount.sum() > 0) {
+      printNote(
+          keptCount.sum() + " directories stay, because they have entries that you may not purge");
+    }
     printUnreadableCount(walker);
   }
 

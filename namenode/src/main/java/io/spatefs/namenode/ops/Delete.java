@@ -52,7 +52,8 @@ final class Delete extends UnlinkingOperation {
         .disposeEntry(
             location,
             entry,
-            createDeletion(transaction, path),
+            Deletions.createDeletion(
+                transaction, request, principal, path, entry.getTrashRetentionSeconds()),
             request.getDelete().getRecursive() ? entry.getId() : 0);
     return createReply(entry.toByteString());
   }

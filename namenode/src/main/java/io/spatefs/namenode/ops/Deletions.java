@@ -21,19 +21,26 @@ final class Deletions {
 
   private Deletions() {}
 
-  /** Describes the removal of the entry at {@code path} by {@code request}. */
+  /**
+   * Describes the removal of the entry at {@code path} by {@code request}. With {@code
+   * ownRetentionSeconds} above 0, the entry is kept even if its parent keeps nothing.
+   */
   static @Nullable Deletion createDeletion(
-      Transaction transaction, ClientRequest request, Principal principal, SpatePath path) {
+      Transaction transaction,
+      ClientRequest request,
+      Principal principal,
+      SpatePath path,
+      int ownRetentionSeconds) {
     List<EntryRow> ancestors = transaction.resolveAncestors(path);
     OptionalInt retentionSeconds = findRetentionSeconds(transaction, ancestors);
-    if (retentionSeconds.isEmpty()) {
+    if (retentionSeconds.isEmpty() && ownRetentionSeconds == 0) {
       return null;
     }
     Deletion.Builder deletion =
         Deletion.newBuilder()
             .setId(getDeletionId(request, principal))
             .setUser(principal.user())
-            .setRetentionSeconds(retentionSeconds.getAsInt())
+            .setRetentionSeconds(retentionSeconds.orElse(ownRetentionSeconds))
             .setParent(getAccess(ancestors.removeLast()));
     for (EntryRow ancestor : ancestors) {
       if (!isSearchableByAll(ancestor.getMode())) {

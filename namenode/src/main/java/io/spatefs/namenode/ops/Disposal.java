@@ -104,7 +104,7 @@ final class Disposal {
   }
 
   /** Returns the partitions in which {@code directory} may have rows besides its entry. */
-  private static Set<Integer> listPartitions(EntryRow directory) {
+  static Set<Integer> listPartitions(EntryRow directory) {
     if (!Fragments.isSplit(directory)) {
       return Set.of(directory.getChildPartition());
     }

@@ -2,10 +2,10 @@ package io.spatefs.namenode.ops;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.commit.WriteSet;
-import io.spatefs.namenode.partition.TrashQueues;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.TrashRows;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -50,7 +50,7 @@ final class ExpireTrash extends ClientOperation {
             .setTimeMicros(
                 Math.min(request.getExpireTrash().getTimeMicros(), transaction.getTimeMicros()))
             .build();
-    Optional<TrashQueue> queue = TrashQueues.findDueQueue(transaction.getHeader(), limits);
+    Optional<TrashQueue> queue = TrashRows.findDueQueue(transaction.getHeader(), limits);
     queue.ifPresent(due -> expireRecords(transaction, due, limits));
     return ClientReply.newBuilder()
         .setStatus(Status.OK)
@@ -67,7 +67,7 @@ final class ExpireTrash extends ClientOperation {
       if (rowCount >= MAX_ROW_COUNT) {
         break;
       }
-      if (record.getTimeMicros() > TrashQueues.getMaxTimeMicros(queue, limits)) {
+      if (record.getTimeMicros() > TrashRows.getMaxTimeMicros(queue, limits)) {
         if (records.isEmpty()) {
           trimmed.setOldestMicros(record.getTimeMicros());
         }

@@ -15,7 +15,6 @@ import io.spatefs.protocol.wire.Deletion;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ListTrashRequest;
 import io.spatefs.protocol.wire.PartitionReply;
-import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.TrashItem;
@@ -52,15 +51,7 @@ final class ListTrash extends ClientOperation {
     if (directoryId == 0) {
       directoryId = describeLiveDirectory(transaction, reply);
     }
-    EntryRow fragment =
-        EntryRow.newBuilder()
-            .setId(directoryId)
-            .setChildPartition(transaction.getPartitionIndex())
-            .build();
-    // This also waits for the intents in doubt, which may have the rows of completed operations.
-    boolean hasChildren =
-        transaction.scanEntries(fragment, Name.MIN, Read.newBuilder().setLimit(1)).getKeysCount()
-            > 0;
+    boolean hasChildren = Trash.hasChildren(transaction, directoryId);
     if (hasChildren && arguments.getDeletedDirectoryId() != 0) {
       reply.setReclaiming(true);
     } else {

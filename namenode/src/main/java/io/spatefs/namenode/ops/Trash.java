@@ -136,6 +136,20 @@ final class Trash {
     return new OperationException(Status.NOT_FOUND, "the entry is no longer in the trash");
   }
 
+  /**
+   * Returns whether the directory has entries in this partition. It also waits for the intents in
+   * doubt, which may have the rows of completed operations.
+   */
+  static boolean hasChildren(Transaction transaction, long directoryId) {
+    EntryRow fragment =
+        EntryRow.newBuilder()
+            .setId(directoryId)
+            .setChildPartition(transaction.getPartitionIndex())
+            .build();
+    return transaction.scanEntries(fragment, Name.MIN, Read.newBuilder().setLimit(1)).getKeysCount()
+        > 0;
+  }
+
   /** Reads up to {@code limit} rows with {@code prefix}, from {@code startKey} on. */
   static ReadResult scanRows(
       Transaction transaction, ByteString prefix, ByteString startKey, int limit) {

@@ -31,25 +31,21 @@ final class TrashedLinks {
    * deletion.
    */
   static EntryRow countDeletion(EntryRow inode, @Nullable Deletion deletion, long nowMicros) {
-    if (deletion == null && inode.getTrashedLinkCount() == 0) {
+    if (deletion == null) {
       return inode;
     }
     EntryRow.Builder counted = inode.toBuilder();
-    if (inode.getTrashedLinkExpiryMicros() < nowMicros) {
-      setTrashedCount(counted, 0);
-    }
-    if (deletion != null) {
-      long expiryMicros =
-          nowMicros
-              + TrashRows.getRetentionMicros(
-                  deletion.getRetentionSeconds(),
-                  TimeUnit.MICROSECONDS.convert(TrashRows.DEFAULT_RETENTION));
-      setTrashedCount(counted, counted.getTrashedLinkCount() + 1L);
-      if (expiryMicros > counted.getTrashedLinkExpiryMicros()) {
-        counted
-            .setTrashedLinkExpiryMicros(expiryMicros)
-            .setTrashedLinkRetentionSeconds(deletion.getRetentionSeconds());
-      }
+    long expiryMicros =
+        nowMicros
+            + TrashRows.getRetentionMicros(
+                deletion.getRetentionSeconds(),
+                TimeUnit.MICROSECONDS.convert(TrashRows.DEFAULT_RETENTION));
+    // Names past their expiry stay counted: until a collector removes them, they can be released.
+    setTrashedCount(counted, counted.getTrashedLinkCount() + 1L);
+    if (expiryMicros > counted.getTrashedLinkExpiryMicros()) {
+      counted
+          .setTrashedLinkExpiryMicros(expiryMicros)
+          .setTrashedLinkRetentionSeconds(deletion.getRetentionSeconds());
     }
     return counted.build();
   }

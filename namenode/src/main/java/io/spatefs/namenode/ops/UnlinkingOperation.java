@@ -61,7 +61,7 @@ abstract class UnlinkingOperation extends ClientOperation {
    * Returns null unless the entry that the operation removes at {@code removed} goes to the trash.
    */
   final @Nullable Deletion createDeletion(Transaction transaction, SpatePath removed) {
-    return Deletions.createDeletion(transaction, request, principal, removed);
+    return Deletions.createDeletion(transaction, request, principal, removed, 0);
   }
 
   /** Redirects the operation to the inode of {@code link}, unless it is or has been at an inode. */

@@ -3,42 +3,18 @@ package io.spatefs.namenode.partition;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.commit.CommitLog;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.TrashRows;
-import io.spatefs.protocol.wire.ExpireTrashRequest;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
 import io.spatefs.protocol.wire.TrashChange;
 import io.spatefs.protocol.wire.TrashQueue;
 import io.spatefs.protocol.wire.TrashRecord;
-import java.util.Comparator;
-import java.util.Optional;
-import java.util.function.ToLongFunction;
 
 /**
  * Orders a partition's trash rows by expiry. Each retention has its own queue, so the header tells
  * without a store read whether any row is due.
  */
-public final class TrashQueues {
+final class TrashQueues {
   private TrashQueues() {}
-
-  /** Returns the time up to which {@code request} selects the records of {@code queue}. */
-  public static long getMaxTimeMicros(TrashQueue queue, ExpireTrashRequest request) {
-    return request.getPurge()
-        ? request.getTimeMicros()
-        : request.getTimeMicros()
-            - TrashRows.getRetentionMicros(
-                queue.getRetentionSeconds(), request.getDefaultRetentionMicros());
-  }
-
-  /** Returns the queue whose first record may have been due for the longest time, if any. */
-  public static Optional<TrashQueue> findDueQueue(
-      PartitionHeaderOrBuilder header, ExpireTrashRequest request) {
-    ToLongFunction<TrashQueue> overdueMicros =
-        queue -> getMaxTimeMicros(queue, request) - queue.getOldestMicros();
-    return header.getTrashQueuesList().stream()
-        .filter(queue -> overdueMicros.applyAsLong(queue) >= 0)
-        .max(Comparator.comparingLong(overdueMicros));
-  }
 
   static void applyChange(CommitLog log, TrashChange change, long nowMicros) {
     PartitionHeader.Builder header = log.getHeader();

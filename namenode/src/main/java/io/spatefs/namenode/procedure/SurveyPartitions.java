@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.partition.OwnedPartitions;
-import io.spatefs.namenode.partition.TrashQueues;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.TrashRows;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ExpireTrashRequest;
@@ -101,7 +101,7 @@ final class SurveyPartitions implements Operation<ClientReply.Builder> {
     List<OwnedPartition> expired = new ArrayList<>();
     for (OwnedPartition partition : served) {
       PartitionHeaderOrBuilder header = partition.getLog().getHeader();
-      if (TrashQueues.findDueQueue(header, limits).isPresent()) {
+      if (TrashRows.findDueQueue(header, limits).isPresent()) {
         expired.add(partition);
       }
       if (header.getPurgedGarbageEndIndex() > header.getGarbageStartIndex()) {
