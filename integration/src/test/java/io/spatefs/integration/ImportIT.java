@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -169,6 +170,7 @@ class ImportIT {
   @Test
   void refusesTheSourceOfADeletedFile(@TempDir Path directory) throws IOException {
     LocalCluster cluster = SharedCluster.get();
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
     Path tree = Files.createDirectory(directory.resolve("tree"));
     Path alias = Files.createSymbolicLink(directory.resolve("alias"), directory).resolve("tree");
     Files.writeString(tree.resolve("file"), "bytes");
