@@ -8,7 +8,7 @@ class TrashIT extends MountFixture {
   @Test
   void undoesDeletions() throws IOException {
     runPythonTests(
-        "mount_trash.py",
+        "trash_commands.py",
         getTestMount("shared"),
         getOperatorMount(),
         TestCluster.SPATE,

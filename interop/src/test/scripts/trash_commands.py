@@ -1,4 +1,4 @@
-"""Usage: mount_trash.py MOUNT OPERATOR_MOUNT SPATE ALICE_CONFIG BOB_CONFIG OPERATOR_CONFIG CONTENT_DIRECTORY
+"""Usage: trash_commands.py MOUNT OPERATOR_MOUNT SPATE ALICE_CONFIG BOB_CONFIG OPERATOR_CONFIG CONTENT_DIRECTORY
 
 MOUNT serves alice, or is shared. The script keeps its user, because it runs spate with these files.
 """
