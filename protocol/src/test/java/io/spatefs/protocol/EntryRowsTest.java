@@ -41,6 +41,10 @@ class EntryRowsTest {
             "filter_partition",
             "base_filter",
             "fragment",
+            "trash_retention_seconds",
+            "trashed_link_count",
+            "trashed_link_retention_seconds",
+            "trashed_link_expiry_micros",
             "xattrs");
   }
 
@@ -55,6 +59,13 @@ class EntryRowsTest {
     assertReducesTo(
         directory, row -> row.setOwnerRemovable(true).setMayHaveLinks(true).setWatchId(9));
     assertReducesTo(directory, row -> row.setTopologicalRank(1));
+    assertReducesTo(directory, row -> row.setTrashRetentionSeconds(0));
+    assertReducesTo(
+        file,
+        row ->
+            row.setTrashedLinkCount(1)
+                .setTrashedLinkRetentionSeconds(2)
+                .setTrashedLinkExpiryMicros(3));
     assertReducesTo(directory, row -> row.setPlacement(Placement.newBuilder().setCreatorHash(7)));
     assertReducesTo(
         directory,
