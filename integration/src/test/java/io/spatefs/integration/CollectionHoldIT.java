@@ -149,8 +149,11 @@ class CollectionHoldIT {
 
   @Test
   void collectsFileDeletedBeforeBackupStarted() throws IOException {
-    writeFile("/earlier");
-    deleteFile("/earlier");
+    // A file in the trash is part of the backup, so this one must be garbage at the cut.
+    Cli.runInProcess(cluster, "fs", "mkdir", "/scratch").requireOutput();
+    Cli.runInProcess(cluster, "trash", "set", "/scratch", "--retention=none").requireOutput();
+    writeFile("/scratch/earlier");
+    deleteFile("/scratch/earlier");
 
     int exitStatus =
         backUpAndDeleteFile(
@@ -158,6 +161,19 @@ class CollectionHoldIT {
 
     assertThat(exitStatus).isZero();
     assertThat(collectGarbage(LONG_TIMEOUT)).isOne();
+  }
+
+  @Test
+  void keepsFileThatWasInTheTrashWhenBackupStarted() throws IOException {
+    writeFile("/earlier");
+    deleteFile("/earlier");
+
+    int exitStatus =
+        backUpAndDeleteFile(
+            getContentDirectory(), () -> assertThat(collectGarbage(LONG_TIMEOUT)).isZero());
+
+    assertThat(exitStatus).isZero();
+    assertThat(collectGarbage(LONG_TIMEOUT)).isEqualTo(2);
   }
 
   @Test
