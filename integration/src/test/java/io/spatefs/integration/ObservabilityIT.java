@@ -81,7 +81,9 @@ class ObservabilityIT {
 
   @Test
   void statusReportsGarbageBacklog() throws IOException {
-    String path = SharedCluster.createDirectory() + "/deleted";
+    String directory = SharedCluster.createDirectory();
+    Cli.runInProcess(cluster, "trash", "set", directory, "--retention=none").requireOutput();
+    String path = directory + "/deleted";
     Cli.runInProcess(cluster, "fs", "put", "pom.xml", path).requireOutput();
     client.delete(path);
     await()
