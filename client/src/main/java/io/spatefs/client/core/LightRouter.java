@@ -50,7 +50,8 @@ final class LightRouter implements Router {
         // The only link that answers must not be the one that is replaced.
         swapLinks();
       }
-      if (fallback != null && !fallback.hasAnswered()) {
+      if (fallback != null && (!fallback.hasAnswered() || fallback.isFailing())) {
+        // A namenode that only this client cannot reach stays listed, and could be drawn again.
         core.discovery.removeAddress(fallback.getAddress());
       }
       closeFallback();
