@@ -46,4 +46,16 @@ The writers of a file are removed when it enters the trash. Otherwise an abandon
 The CPU figures vary by more than the target of 3%, so they neither show nor refute it. In a profile of one more run, 156 of the namenodes' 4,389 samples (3.6%) were in the trash's code, which omits its share of the commit.
 The store writes at least 30% more bytes, far more than I had guessed: a row is larger than the entry that it replaces, and the removal used to write only a key. `tasks` and the rate of expiry were not measured.
 
+`bench/burst.sh 100k saturated` then ran on 32 cores, alternating three times between d459bf4b and 1390f51c, which adds the trash. The first run lost 100 core-seconds to its host, and the others under 20.
+
+| | Without the trash | With it |
+|---|---|---|
+| Saturated, thousand ops/s | 247, 269, 294 | 240, 227, 261 |
+| Its namenodes' CPU per operation, µs | 60.5, 55.8, 53.1 | 63.3, 64.7, 61.6 |
+| Its store's, µs | 15.5, 16.4, 17.5 | 25.2, 27.8, 23.4 |
+| Burst to 100,000 ops/s: worst-window p99, ms | 144 / 208, 15 / 38, 15 / 45 | 18 / 39, 21 / 50, 15 / 40 |
+| Its CPU per operation, µs | 212, 196, 188 | 217, 210, 189 |
+
+**The goal is missed:** the saturated rate fell by 11%, and an operation there costs 22% more, half of it in the store. The cause has not been profiled.
+
 Not tried: one row for all children that a commit reclaims in a directory, which would store their `Deletion` and their key prefix once.
