@@ -112,7 +112,7 @@ The same two commits ran alternately. The host withheld very different amounts o
 | 10% cold entries | 3,932 (218), 10 (31), 11 (13) | 7,373 (300), 30 (10), 1,204 (168) |
 | 4,000 separate clients | 8, 17, 6 | 22, 12, 21 |
 
-No operation was wrong or unfinished. For 600 instances, the cluster had the settings of [scale.md](../docs/scale.md#hundreds-of-instances) and a `pipeline` load of 200 operations/s.
+No operation was wrong or unfinished. For 600 instances, the cluster had the settings of [the full-scale runs](earlier-measurements.md#hundreds-of-instances) and a `pipeline` load of 200 operations/s.
 `ControlClient.overrideLimits` fixed its size at 600, and at 10 again once `spate status` showed them as active.
 
 | | 453971e3 | 01a5ab6a |

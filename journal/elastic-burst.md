@@ -1,7 +1,7 @@
 # The elastic burst
 
 The autoscaled fleet had a worst-window p99 of seconds in the standard burst. This file has the whole-system runs; each mechanism has its own file.
-All runs are on 61 virtual machines of 4 cores, as in [the results](../docs/scale.md#the-standard-burst). Different tables used different machines unless stated.
+All runs are on 61 virtual machines of 4 cores, as in [the results](earlier-measurements.md#the-standard-burst). Different tables used different machines unless stated.
 
 ## The cause
 

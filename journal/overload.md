@@ -28,7 +28,7 @@ The two changes of the last row were not measured apart.
 
 ## On separate machines
 
-The machines of [the current figures](../docs/subtree-and-overload.md), 40,000 workers, one run each.
+The machines of [the current figures](earlier-measurements.md#large-subtrees-and-overload), 40,000 workers, one run each.
 
 | Build | Offered | Light session's worst-window p99, read / write | Lapses under overload |
 |---|---|---|---|

@@ -168,7 +168,7 @@ They were not adopted, because the lower limits halve the compiler's CPU time in
 
 ### In a burst
 
-The burst of [speed.md](../docs/speed.md#a-burst), alternately, on 32 cores. No answer was wrong and none was missing. The host withheld 130, 5 and 10 core-seconds from the release's runs, and 25, 4 and 1 from the others.
+The burst of [the published runs](earlier-measurements.md#bursts-and-saturation), alternately, on 32 cores. No answer was wrong and none was missing. The host withheld 130, 5 and 10 core-seconds from the release's runs, and 25, 4 and 1 from the others.
 
 | | 7fcc23b | 70e7d2d |
 |---|---|---|
