@@ -53,3 +53,8 @@ The engine's read races with the close. Making the task wait for the read would 
 - The first version divided all completed tasks by the time until the last one ended. The last 32 tasks end together, so CephFS showed 10.7 a second where it started 9.8.
   The rate now counts the tasks that end within the profile.
 - `requests_per_operation` added up one rate for each second, the last partial second included as a whole one. A load report that arrived in those few milliseconds counted many times. That second is now weighted by its length.
+
+## A report after a backlog
+
+Generators with a backlog wrote no report on separate machines. `series.py` killed them 2.5 s after its SIGTERM, and each busy worker's kill had searched all of `/proc` for its children:
+200 searches of 400 processes each. One search now serves all workers, and the script waits up to 15 s for the report. A worker that exits no longer costs the report either; its task is unfinished.

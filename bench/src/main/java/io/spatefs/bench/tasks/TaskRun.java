@@ -14,7 +14,6 @@ import io.spatefs.bench.report.OperationKind;
 import io.spatefs.bench.report.Report;
 import io.spatefs.bench.target.ServerSampler;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -231,7 +230,11 @@ public final class TaskRun implements AutoCloseable {
           worker.sendCommand("run_task");
           recordTask(worker, worker.readOutcome(), waitNanos, System.nanoTime());
         } catch (IOException e) {
-          throw new UncheckedIOException(e);
+          // The other workers take the remaining arrivals, and the run keeps its report.
+          TaskWorker.Outcome outcome =
+              new TaskWorker.Outcome(List.of(), List.of(), e.toString(), true);
+          recordTask(worker, outcome, waitNanos, System.nanoTime());
+          return;
         }
       }
     }
@@ -285,13 +288,9 @@ public final class TaskRun implements AutoCloseable {
 
     private synchronized void abandonTasks() {
       abandoned = true;
-      pendingTasks.forEach(
-          (worker, scheduledNanos) -> {
-            if (scheduledNanos < endNanos) {
-              worker.killProcesses();
-              recordUnfinishedTask(scheduledNanos);
-            }
-          });
+      pendingTasks.values().removeIf(scheduledNanos -> scheduledNanos >= endNanos);
+      TaskWorker.killProcesses(pendingTasks.keySet());
+      pendingTasks.values().forEach(this::recordUnfinishedTask);
       pendingTasks.clear();
       if (!plan.profile().isSaturating()) {
         for (long nanos = pollArrivalNanos(); nanos < endNanos; nanos = pollArrivalNanos()) {

@@ -1,5 +1,6 @@
 package io.spatefs.bench.tasks;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableList;
@@ -11,6 +12,7 @@ import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A process that runs worker.py. One thread at a time sends it commands. */
@@ -107,10 +109,19 @@ final class TaskWorker implements AutoCloseable {
     return ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder());
   }
 
-  /** Kills the worker and its task, without waiting for a file system that does not answer. */
-  void killProcesses() {
-    List<ProcessHandle> tasks = process.children().toList();
-    process.toHandle().destroyForcibly();
+  /**
+   * Kills {@code workers} and their tasks, without waiting for a file system that does not answer.
+   * Each search for children reads all of /proc, so one serves all workers.
+   */
+  static void killProcesses(Set<TaskWorker> workers) {
+    Set<ProcessHandle> handles =
+        workers.stream().map(worker -> worker.process.toHandle()).collect(toImmutableSet());
+    List<ProcessHandle> tasks =
+        ProcessHandle.current()
+            .descendants()
+            .filter(task -> task.parent().filter(handles::contains).isPresent())
+            .toList();
+    handles.forEach(ProcessHandle::destroyForcibly);
     tasks.forEach(ProcessHandle::destroyForcibly);
   }
 

@@ -177,6 +177,15 @@ class TaskRunTest {
   }
 
   @Test
+  void countsTheTasksOfExitedWorkersAsUnfinished() throws IOException {
+    Report report = runTasks(replaceFunction("chmod", "os._exit(1)"));
+
+    assertThat(getTasks(report).unfinishedCount())
+        .isEqualTo(getTasks(report).taskCount())
+        .isGreaterThan(WORKER_COUNT);
+  }
+
+  @Test
   void rejectsMountsOfDifferentDirectories() throws IOException {
     Path other = Files.createDirectory(directory.resolve("other"));
 
