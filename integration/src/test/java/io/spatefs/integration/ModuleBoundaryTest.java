@@ -83,6 +83,13 @@ class ModuleBoundaryTest {
             "twophase",
             "txn",
             "exec",
+            "ops.entry",
+            "ops.subtree",
+            "ops.namespace",
+            "ops.file",
+            "ops.lock",
+            "ops.trash",
+            "ops.collection",
             "ops",
             "procedure",
             "frontend");
@@ -100,11 +107,11 @@ class ModuleBoundaryTest {
   void operationsSeeOnlyTheirTransactionAndValues() {
     noClasses()
         .that()
-        .resideInAPackage("io.spatefs.namenode.ops")
+        .resideInAPackage("io.spatefs.namenode.ops..")
         .should()
         .dependOnClassesThat(
             resideInAPackage("io.spatefs.namenode..")
-                .and(resideOutsideOfPackages("..ops", "..content", "..error"))
+                .and(resideOutsideOfPackages("..ops..", "..content", "..error"))
                 .and(
                     DescribedPredicate.not(
                         HasName.Predicates.nameMatching(

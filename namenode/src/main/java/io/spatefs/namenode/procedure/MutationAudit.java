@@ -2,7 +2,7 @@ package io.spatefs.namenode.procedure;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.commit.HybridClock;
-import io.spatefs.namenode.ops.WriterPathTracker;
+import io.spatefs.namenode.ops.file.WriterPathTracker;
 import io.spatefs.namenode.txn.OwnerTransaction;
 import io.spatefs.protocol.EntryPaths;
 import io.spatefs.protocol.Statuses;

@@ -2,6 +2,7 @@ package io.spatefs.namenode.ops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spatefs.namenode.ops.entry.Departures;
 import io.spatefs.protocol.EntryPaths;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.ops.entry.Departures;
+import io.spatefs.namenode.ops.file.WriterPathTracker;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;

@@ -1,0 +1,101 @@
+package io.spatefs.namenode.ops.subtree;
+
+import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.ops.entry.Deletions;
+import io.spatefs.namenode.ops.entry.Departures;
+import io.spatefs.namenode.ops.entry.Disposal;
+import io.spatefs.namenode.ops.entry.EntryLocation;
+import io.spatefs.namenode.ops.entry.Trash;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.Fragments;
+import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.wire.Deletion;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes the descendants of unlinked directories in the same run, as far as they are cached in its
+ * partition. That saves a reclamation record and two commits per directory.
+ */
+public final class InlineReclamation {
+  /** A removal writes its row about twice, as a departure and as garbage or trash. */
+  private static final int MAX_REMOVED_BYTES = 512 << 10;
+
+  private final Transaction transaction;
+  private int remainingCount;
+  private int removedCount;
+  private long removedBytes;
+
+  /** Removes at most {@code limit} descendants in all. */
+  public InlineReclamation(Transaction transaction, int limit) {
+    this.transaction = transaction;
+    this.remainingCount = limit;
+  }
+
+  int getRemovedCount() {
+    return removedCount;
+  }
+
+  /** Counts an entry that the caller removes itself. */
+  void addRemovedEntry(int byteCount) {
+    recordRemoval(1, byteCount);
+  }
+
+  /** Returns whether the commit has room for another entry. */
+  boolean hasRoom() {
+    return remainingCount > 0 && removedBytes < MAX_REMOVED_BYTES;
+  }
+
+  private void recordRemoval(int entryCount, long byteCount) {
+    removedCount += entryCount;
+    remainingCount -= entryCount;
+    removedBytes += byteCount;
+  }
+
+  /**
+   * Like {@link Disposal#disposeEntry(Transaction, EntryRow)}, which gets what has to remain. See
+   * {@code Reclamation.origin_id}.
+   */
+  public void disposeEntry(
+      EntryLocation location, EntryRow unlinked, @Nullable Deletion deletion, long originId) {
+    Page children = findLocalChildren(unlinked);
+    if (children == null) {
+      Disposal.disposeEntry(transaction, location, unlinked, deletion, originId);
+      return;
+    }
+    WriteSet writes = transaction.getWrites();
+    recordRemoval(children.entries().size(), children.computeByteCount());
+    Deletion childDeletion = Deletions.enterDirectory(deletion, unlinked);
+    for (CachedEntry child : children.entries()) {
+      Name name = child.getName();
+      writes.removeUnreachableEntry(unlinked, name);
+      disposeEntry(
+          new EntryLocation(unlinked, name), child.getAttributes(), childDeletion, originId);
+    }
+    if (deletion != null) {
+      Trash.keepEntry(transaction, location, unlinked, deletion);
+    }
+    Departures.recordDeletion(writes, unlinked, transaction.getTimeMicros());
+    writes.dropDirectory(unlinked.getId());
+  }
+
+  private @Nullable Page findLocalChildren(EntryRow entry) {
+    if (entry.getType() != EntryType.DIRECTORY
+        || entry.getChildPartition() != transaction.getPartitionIndex()
+        || Fragments.isSplit(entry)
+        || remainingCount <= 0) {
+      return null;
+    }
+    Page children = transaction.findReclaimableChildren(entry, remainingCount);
+    // A link's inode may be elsewhere, or have copies to invalidate.
+    return children == null
+            || removedBytes + children.computeByteCount() > MAX_REMOVED_BYTES
+            || children.entries().stream().anyMatch(child -> HardLinks.isLink(child.getEncoded()))
+        ? null
+        : children;
+  }
+}

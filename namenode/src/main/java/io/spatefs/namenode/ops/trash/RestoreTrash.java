@@ -1,0 +1,111 @@
+package io.spatefs.namenode.ops.trash;
+
+import io.spatefs.namenode.ops.entry.Arguments;
+import io.spatefs.namenode.ops.entry.ClientOperation;
+import io.spatefs.namenode.ops.entry.Deletions;
+import io.spatefs.namenode.ops.entry.EntryLocation;
+import io.spatefs.namenode.ops.entry.Permissions;
+import io.spatefs.namenode.ops.entry.PutEntry;
+import io.spatefs.namenode.ops.entry.Steps;
+import io.spatefs.namenode.ops.entry.Trash;
+import io.spatefs.namenode.ops.entry.TrashedLinks;
+import io.spatefs.namenode.ops.namespace.DirectoryRanks;
+import io.spatefs.namenode.ops.namespace.HomeDirectories;
+import io.spatefs.namenode.ops.namespace.SetAttributes;
+import io.spatefs.namenode.ops.subtree.SubtreeGuard;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.AttributeRules;
+import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.RemovableSubtrees;
+import io.spatefs.protocol.Timestamps;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.RestoreTrashRequest;
+import io.spatefs.protocol.wire.SetAttributesRequest;
+import io.spatefs.protocol.wire.TrashRow;
+
+/**
+ * Moves one trash row to a path, as a rename without replacement would. It runs in the row's
+ * partition. A file keeps its id, which its blobs' names contain. A directory gets a new one,
+ * because its old id was reported as removed (L8).
+ */
+public final class RestoreTrash extends ClientOperation {
+  private final RestoreTrashRequest arguments;
+
+  public RestoreTrash(ClientRequest request, Principal principal) {
+    super(request, principal);
+    arguments = request.getRestoreTrash();
+    Trash.validateKey(arguments.getKey());
+    SetAttributes.validateTimes(
+        SetAttributesRequest.newBuilder()
+            .setMtimeExtraNanos(arguments.getMtimeExtraNanos())
+            .build());
+    Arguments.require(!path.isRoot(), "the root cannot be replaced");
+  }
+
+  @Override
+  public ClientReply.Builder run(Transaction transaction) {
+    EntryLocation target = resolveLocation(transaction, path, request.getExpectedParentId());
+    Permissions.requireAccess(principal, target.directory(), Permissions.WRITE);
+    HomeDirectories.requireUnreservedPath(principal, target.directory(), path);
+    transaction.awaitStepCapacity(target.directory().getChildPartition());
+    Trash.StoredRow stored = Trash.acquireRow(transaction, arguments.getKey(), principal);
+    TrashRow row = stored.row();
+    boolean link = HardLinks.isLink(row.getEntry());
+    Permissions.require(
+        link || Deletions.isPermitted(principal, row.getDeletion(), row.getEntry()));
+    if (row.getRestoredId() != 0) {
+      throw Trash.createNotFound();
+    }
+    EntryRow entry = link ? row.getEntry() : createEntry(transaction, row, target.directory());
+    SubtreeGuard.prepareCreation(transaction, path, target.directory(), entry);
+    Steps.runStep(
+        transaction,
+        Steps.createStep(target)
+            .setPutEntry(PutEntry.createStep(transaction, path, entry))
+            .build());
+    EntryRow file = link ? TrashedLinks.releaseLink(transaction, entry, true) : entry;
+    if (file == null) {
+      throw Trash.createNotFound();
+    }
+    Permissions.require(Deletions.isPermitted(principal, row.getDeletion(), file));
+    if (entry.getType() == EntryType.DIRECTORY) {
+      TrashRow.Builder marked = row.toBuilder().setRestoredId(entry.getId());
+      Timestamps.setMtime(marked.getEntryBuilder(), Timestamps.getMtime(entry));
+      transaction.getWrites().writeRow(stored.key(), marked.build().toByteString());
+    } else {
+      Trash.removeRow(transaction.getWrites(), stored);
+    }
+    return createReply(file.toByteString());
+  }
+
+  private EntryRow createEntry(Transaction transaction, TrashRow row, EntryRow parent) {
+    long nowMicros = transaction.getTimeMicros();
+    EntryRow.Builder entry =
+        row.getEntry().toBuilder()
+            .setProjectId(parent.getProjectId())
+            .setCtimeMicros(AttributeRules.advanceCtime(row.getEntry(), nowMicros));
+    if (entry.getType() != EntryType.DIRECTORY) {
+      return entry.build();
+    }
+    if (arguments.hasMtimeMicros()) {
+      Timestamps.setMtime(
+          entry, Timestamps.toInstant(arguments.getMtimeMicros(), arguments.getMtimeExtraNanos()));
+    }
+    // It keeps its child partition, so that the restore of each child takes one commit.
+    return entry
+        .setId(transaction.allocateId())
+        .setCreationTimeMicros(nowMicros)
+        .setTopologicalRank(DirectoryRanks.computeInitialRank(parent, nowMicros))
+        .setOwnerRemovable(RemovableSubtrees.isEligible(entry))
+        .setMayHaveLinks(false)
+        .clearMtimeSetMicros()
+        .clearWatchId()
+        .clearFragmentPartitions()
+        .clearFilterPartition()
+        .build();
+  }
+}
