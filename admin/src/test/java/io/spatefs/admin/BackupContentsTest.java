@@ -228,7 +228,7 @@ class BackupContentsTest {
   @Test
   void restoreReassignsACopiedContentDirectory() throws Exception {
     source.runCommand(new BackupCommand(), backup);
-    source.getBlobStore().readClusterMarker().reassignDirectory(1, List.of());
+    source.getBlobStore().readClusterMarker().reassignStore(1, List.of());
 
     try (TestStore target = startTarget()) {
       Files.copy(

@@ -204,7 +204,7 @@ class BulkImportTest {
     assertThatThrownBy(() -> runImport("--abandon", "/other")).hasMessageEndingWith("[/abandoned]");
     assertThat(countPages()).isPositive();
     // The original of a restored cluster may have published the same blobs.
-    store.getBlobStore().readClusterMarker().reassignDirectory(7, List.of());
+    store.getBlobStore().readClusterMarker().reassignStore(7, List.of());
     try {
       assertThatThrownBy(() -> runImport("--abandon", "/abandoned"))
           .hasMessageContaining("belongs to another cluster");

@@ -1,17 +1,17 @@
 package io.spatefs.cli;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import io.spatefs.admin.source.LocalHoles;
 import io.spatefs.client.OutcomeUnknownException;
 import io.spatefs.client.RetryableException;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
+import io.spatefs.client.content.BlobStores;
 import io.spatefs.client.content.ChecksumBackfill;
 import io.spatefs.client.content.ClusterMarker;
-import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.ForeignDirectoryException;
 import io.spatefs.client.content.GarbageCollector;
+import io.spatefs.client.content.ManagedBlobStore;
 import io.spatefs.client.content.TrashCollector;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Setting;
@@ -57,7 +57,7 @@ final class CollectorCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Settings settings = config.loadSettings();
-    DirectoryBlobStore blobStore = new DirectoryBlobStore(settings);
+    ManagedBlobStore blobStore = BlobStores.openStore(settings);
     if (initialize) {
       blobStore.initialize();
       return 0;
@@ -80,11 +80,11 @@ final class CollectorCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void prepareDirectory(SpateClient client, DirectoryBlobStore blobStore)
+  private static void prepareDirectory(SpateClient client, ManagedBlobStore blobStore)
       throws IOException {
-    ClusterMarker.bindDirectory(client, blobStore);
+    ClusterMarker.bindStore(client, blobStore);
     // A namenode has answered, which fails any bulk import or restore that is still running.
-    blobStore.deleteTemporaryBlobs(ByteString.EMPTY);
+    blobStore.deleteTemporaryBlobs();
   }
 
   private static void backfillForever(ChecksumBackfill backfill) {
@@ -110,7 +110,7 @@ final class CollectorCommand implements Callable<Integer> {
       long startNanos = System.nanoTime();
       try {
         if (afterOutage) {
-          prepareDirectory(client, new DirectoryBlobStore(settings));
+          prepareDirectory(client, BlobStores.openStore(settings));
           collector.awaitRenewals(settings);
           afterOutage = false;
           startNanos = System.nanoTime();

@@ -5,7 +5,7 @@ import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.BlobStore;
-import io.spatefs.client.content.DirectoryBlobStore;
+import io.spatefs.client.content.BlobStores;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.SourceOpener;
 import io.spatefs.protocol.config.Setting;
@@ -83,7 +83,7 @@ final class UserClients implements AutoCloseable {
     // There is a client for each token, so their caches would have no common bound.
     this.settings = settings.with(Setting.CLIENT_CACHE_MODE, "off");
     settings.getAddresses(Setting.COORDINATOR_ADDRESSES);
-    blobStore = new DirectoryBlobStore(settings);
+    blobStore = BlobStores.openStore(settings);
     // Every connection has a user's token, so these credentials are never presented.
     runtime = NettyRuntime.createClient(settings, ClusterSecret.generate());
   }

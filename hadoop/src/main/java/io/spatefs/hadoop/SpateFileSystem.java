@@ -8,7 +8,7 @@ import static io.spatefs.hadoop.HadoopErrors.runTranslated;
 import io.spatefs.client.Futures;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.BlobStore;
-import io.spatefs.client.content.DirectoryBlobStore;
+import io.spatefs.client.content.BlobStores;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.client.hdfs.HdfsOperations;
@@ -109,7 +109,7 @@ public final class SpateFileSystem extends FileSystem {
     uri = URI.create(SCHEME + "://" + Objects.requireNonNullElse(authority, "/"));
     try {
       Settings settings = HadoopSettings.load(uri, configuration);
-      BlobStore blobStore = new DirectoryBlobStore(settings);
+      BlobStore blobStore = BlobStores.openStore(settings);
       client =
           (contextUri != null
                   ? SHARED_CLIENTS.computeIfAbsent(settings, SpateClient::connect)

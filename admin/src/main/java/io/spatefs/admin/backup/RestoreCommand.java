@@ -178,7 +178,7 @@ public final class RestoreCommand implements Callable<Integer> {
         storeRestore.markIncomplete();
       }
       if (marker != null) {
-        marker.reassignDirectory(clusterId, StoreAddresses.listQualified(settings));
+        marker.reassignStore(clusterId, StoreAddresses.listQualified(settings));
       }
       ScanResult result =
           metadataOnly ? ScanResult.EMPTY : restoreContents(generation, contentRestore);

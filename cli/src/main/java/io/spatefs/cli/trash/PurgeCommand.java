@@ -3,11 +3,11 @@ package io.spatefs.cli.trash;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.TrashRequests;
-import io.spatefs.client.content.DirectoryBlobStore;
+import io.spatefs.client.content.BlobStores;
 import io.spatefs.client.content.GarbageCollector;
+import io.spatefs.client.content.ManagedBlobStore;
 import io.spatefs.client.content.TrashCollector;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
@@ -81,9 +81,9 @@ final class PurgeCommand extends TrashSubcommand {
   /** The collector does this within seconds. A caller that has its rights need not wait for it. */
   private void deleteBlobs(SpateClient client) {
     Settings settings = config.loadSettings();
-    if (client.getPrincipal().superuser() && settings.isSet(Setting.CONTENT_DIRECTORY)) {
+    if (client.getPrincipal().superuser() && BlobStores.isConfigured(settings)) {
       try {
-        DirectoryBlobStore blobStore = new DirectoryBlobStore(settings);
+        ManagedBlobStore blobStore = BlobStores.openStore(settings);
         blobStore.requireInitialized();
         new GarbageCollector(client, blobStore, settings).collectPurged();
       } catch (IOException e) {

@@ -4,19 +4,25 @@ import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where the bytes of files are kept. A blob is written sequentially by one client, is immutable
- * once sealed, and is never listed or renamed, so an object store can implement this with a staging
- * file.
+ * Where the bytes of files are kept. A blob is written sequentially by one client, and is immutable
+ * once sealed.
  */
 public interface BlobStore {
   /** Creates a blob. Only the caller knows {@code key} until it is published. */
   WritableBlob createBlob(long fileId, ByteString key) throws IOException;
 
+  /**
+   * A missing blob causes a {@link java.nio.file.NoSuchFileException} here, or else a {@link
+   * ContentException} in the first read.
+   */
   Blob openBlob(long fileId, ByteString key) throws IOException;
 
-  /** Deletes a blob, and returns whether it existed. */
+  /** Deletes a blob, and returns false if it is known to have been absent. */
   boolean deleteBlob(long fileId, ByteString key) throws IOException;
 
   /**
@@ -29,10 +35,32 @@ public interface BlobStore {
 
   Capacity getCapacity() throws IOException;
 
+  /** Returns the store with the markers, if there is one. A wrapper returns its delegate's. */
+  default @Nullable ManagedBlobStore getManagedStore() {
+    return null;
+  }
+
   /** Deletes the blobs of garbage records. Thread-safe. */
   interface Deleter {
     /** Like {@link BlobStore#deleteBlob}. */
     boolean deleteBlob(long fileId, ByteString key) throws IOException;
+
+    /** Returns how many blobs one call of {@link #deleteBlobs} should get. */
+    default int getBatchSize() {
+      return 16;
+    }
+
+    /** Returns for how many of {@code names} {@link #deleteBlob} would return true. */
+    default int deleteBlobs(List<BlobName> names) throws IOException {
+      int deletedCount = 0;
+      for (BlobName name : names) {
+        deletedCount += deleteBlob(name.fileId(), name.key()) ? 1 : 0;
+      }
+      return deletedCount;
+    }
+
+    /** Deletes what writers have discarded, and uploads that began more than {@code maxAge} ago. */
+    default void deleteAbandonedUploads(Duration maxAge) throws IOException {}
 
     /** Throws if {@link #deleteBlob} would be refused. */
     default void requireValid() throws IOException {}

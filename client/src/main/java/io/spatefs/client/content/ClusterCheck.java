@@ -1,5 +1,6 @@
 package io.spatefs.client.content;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.protocol.Partitioning;
@@ -8,7 +9,6 @@ import io.spatefs.protocol.wire.ClusterIdentity;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.NoArguments;
 import java.io.IOException;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Compares a {@link ClusterMarker} with the cluster that a client is connected to. Thread-safe. */
@@ -29,9 +29,13 @@ final class ClusterCheck {
         .getClusterIdentity();
   }
 
-  /** Returns a view of {@code store} that refuses to write to or collect a foreign directory. */
+  /** Returns a view of {@code store} that refuses to write to or collect a foreign store. */
   BlobStore guardStore(BlobStore store) {
-    return store instanceof DirectoryBlobStore directory ? directory.withCheck(this) : store;
+    ManagedBlobStore managed = store.getManagedStore();
+    return managed == null
+        ? store
+        : new GuardedStore(
+            store instanceof GuardedStore guarded ? guarded.delegate : store, managed, this);
   }
 
   /** Sends a request only the first time. */
@@ -57,11 +61,49 @@ final class ClusterCheck {
     }
   }
 
-  void requireOwnDirectory(Path directory) throws IOException {
-    if (!ClusterMarker.readFrom(directory).acceptsCluster(loadIdentity())) {
-      // The directory may have been bound since either value was read.
+  private void requireOwnStore(ManagedBlobStore store) throws IOException {
+    if (!store.readRecentClusterMarker().acceptsCluster(loadIdentity())) {
+      // The store may have been bound since either value was read.
       ClusterIdentity identity = fetchIdentity();
-      ClusterMarker.readFrom(directory).requireCluster(identity);
+      store.readClusterMarker().requireCluster(identity);
+    }
+  }
+
+  private record GuardedStore(BlobStore delegate, ManagedBlobStore managed, ClusterCheck check)
+      implements BlobStore {
+    @Override
+    public WritableBlob createBlob(long fileId, ByteString key) throws IOException {
+      check.requireOwnStore(managed);
+      return delegate.createBlob(fileId, key);
+    }
+
+    @Override
+    public Blob openBlob(long fileId, ByteString key) throws IOException {
+      return delegate.openBlob(fileId, key);
+    }
+
+    @Override
+    public boolean deleteBlob(long fileId, ByteString key) throws IOException {
+      return delegate.deleteBlob(fileId, key);
+    }
+
+    @Override
+    public Deleter beginDeletion() throws IOException {
+      Deleter deleter = delegate.beginDeletion();
+      // A collector registers no writer, so no other reply tells it of a restore.
+      check.fetchIdentity();
+      check.requireOwnStore(managed);
+      return deleter;
+    }
+
+    @Override
+    public Capacity getCapacity() throws IOException {
+      return delegate.getCapacity();
+    }
+
+    @Override
+    public ManagedBlobStore getManagedStore() {
+      return managed;
     }
   }
 

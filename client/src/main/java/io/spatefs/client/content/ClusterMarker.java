@@ -3,60 +3,60 @@ package io.spatefs.client.content;
 import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.wire.ClusterIdentity;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 
 /**
- * The file that names the cluster of a content directory. A restored cluster accepts the original's
- * tokens and has its blob keys, so nothing else tells their directories apart.
+ * The file or object that names the cluster of a blob store. A restored cluster accepts the
+ * original's tokens and has its blob keys, so nothing else tells their blob stores apart.
  *
- * @param clusterId 0 if the directory has no such file
- * @param copied whether the file has another inode than the one that it was written to
- * @param storeAddresses those of the cluster, if a restore wrote the file
+ * @param clusterId 0 if the store names no cluster
+ * @param copied whether the marker is not where it was written
+ * @param storeAddresses those of the cluster, if a restore wrote the marker
  */
 public record ClusterMarker(
-    Path directory, long clusterId, boolean copied, List<String> storeAddresses) {
-  private static final String FILE_NAME = "spate-cluster";
+    ManagedBlobStore store, long clusterId, boolean copied, List<String> storeAddresses) {
+  public static final String FILE_NAME = "spate-cluster";
+
+  /** The contents of a marker that is being written. */
+  public record Text(long clusterId, List<String> storeAddresses) {
+    /** {@code origin} is a line that a copy of the store cannot reproduce, such as an inode. */
+    public String formatLines(String origin) {
+      List<String> lines = new ArrayList<>(List.of(HexFormat.of().toHexDigits(clusterId), origin));
+      lines.addAll(storeAddresses);
+      return String.join("\n", lines) + "\n";
+    }
+  }
 
   public static long generateClusterId() {
     return new SecureRandom().nextLong(1, Long.MAX_VALUE);
   }
 
-  /** The lines are the id, the inode and the addresses. An operator writes only the first. */
-  static ClusterMarker readFrom(Path directory) throws IOException {
-    Path file = directory.resolve(FILE_NAME);
-    List<String> lines;
-    try {
-      lines = Files.readString(file).strip().lines().toList();
-    } catch (NoSuchFileException e) {
-      return new ClusterMarker(directory, 0, false, List.of());
-    }
+  /** The lines are the id, the origin and the addresses. An operator writes only the first. */
+  public static ClusterMarker parseText(ManagedBlobStore store, String text, String origin)
+      throws IOException {
+    List<String> lines = text.strip().lines().toList();
     if (lines.isEmpty() || !lines.get(0).matches("\\p{XDigit}{16}")) {
-      throw new IOException(file + " is malformed; expected a cluster id of 16 hexadecimal digits");
+      throw new IOException(
+          "%s/%s is malformed; expected a cluster id of 16 hexadecimal digits"
+              .formatted(store.getLocation(), FILE_NAME));
     }
     return new ClusterMarker(
-        directory,
+        store,
         HexFormat.fromHexDigitsToLong(lines.get(0)),
-        lines.size() > 1 && !lines.get(1).equals(readInode(file)),
+        lines.size() > 1 && !lines.get(1).equals(origin),
         lines.stream().skip(2).toList());
   }
 
   /**
-   * Makes the directory of {@code store} name the cluster of {@code client}, a superuser.
-   * Idempotent, and each intermediate state passes {@link #requireCluster}.
+   * Makes {@code store} name the cluster of {@code client}, a superuser. Idempotent, and each
+   * intermediate state passes {@link #requireCluster}.
    *
-   * @throws ForeignDirectoryException if the directory may be another cluster's
+   * @throws ForeignDirectoryException if the store may be another cluster's
    */
-  public static void bindDirectory(SpateClient client, DirectoryBlobStore store)
-      throws IOException {
+  public static void bindStore(SpateClient client, ManagedBlobStore store) throws IOException {
     store.requireInitialized();
     ClusterIdentity cluster =
         ClusterCheck.proposeIdentity(
@@ -66,10 +66,10 @@ public record ClusterMarker(
       marker.requireCluster(cluster);
     }
     if (marker.clusterId == 0 || marker.copied) {
-      marker.replaceFile(cluster.getId(), marker.storeAddresses);
+      store.writeClusterMarker(new Text(cluster.getId(), marker.storeAddresses));
     }
     // An earlier version has created no fence, and the file system may be full by the first pass.
-    DeletionFence.open(marker.directory);
+    store.prepareFence();
     if (!cluster.getDirectoryBound()) {
       ClusterCheck.proposeIdentity(client, cluster.toBuilder().setDirectoryBound(true));
     }
@@ -82,41 +82,26 @@ public record ClusterMarker(
   public void requireCluster(ClusterIdentity cluster) throws ForeignDirectoryException {
     if (!acceptsCluster(cluster)) {
       throw new ForeignDirectoryException(
-          "content.directory %s belongs to another cluster: the id in %s is %s, and this cluster's is %s; set content.directory to this cluster's directory, or see docs/backup.md to reassign it"
-              .formatted(directory, FILE_NAME, formatId(clusterId), formatId(cluster.getId())));
+          "%s belongs to another cluster: the id in %s is %s, and this cluster's is %s; set %s to that of this cluster, or see docs/backup.md to reassign it"
+              .formatted(
+                  store.describeLocation(),
+                  FILE_NAME,
+                  formatId(clusterId),
+                  formatId(cluster.getId()),
+                  store.getSettingKey()));
     }
   }
 
   /**
-   * Durably assigns the directory to {@code newClusterId}. Afterwards no collector of another
-   * cluster can delete a blob. Needs the directory's owner.
+   * Durably assigns the store to {@code newClusterId}. Afterwards no collector of another cluster
+   * can delete a blob.
    */
-  public void reassignDirectory(long newClusterId, List<String> newStoreAddresses)
-      throws IOException {
-    replaceFile(newClusterId, newStoreAddresses);
-    DeletionFence.replaceAll(directory);
-  }
-
-  private void replaceFile(long newClusterId, List<String> newStoreAddresses) throws IOException {
-    Path temporaryFile = Files.createTempFile(directory, FILE_NAME, ".tmp");
-    try {
-      List<String> lines =
-          new ArrayList<>(List.of(formatId(newClusterId), readInode(temporaryFile)));
-      lines.addAll(newStoreAddresses);
-      Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rw-r--r--"));
-      Files.write(temporaryFile, lines, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(temporaryFile);
-    }
-    DirectoryBlobStore.syncDirectory(directory);
+  public void reassignStore(long newClusterId, List<String> newStoreAddresses) throws IOException {
+    store.writeClusterMarker(new Text(newClusterId, newStoreAddresses));
+    store.revokeDeleters();
   }
 
   private static String formatId(long id) {
     return id == 0 ? "missing" : HexFormat.of().toHexDigits(id);
-  }
-
-  private static String readInode(Path file) throws IOException {
-    return String.valueOf(Files.getAttribute(file, "unix:ino"));
   }
 }

@@ -1,5 +1,6 @@
 package io.spatefs.client.content;
 
+import static io.spatefs.client.content.BlobName.SUBDIRECTORY_COUNT;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -7,6 +8,7 @@ import io.spatefs.client.content.BlobStore.WritableBlob;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileStore;
@@ -15,10 +17,11 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +30,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Only the directory's owner, who runs the collector, can list it. A blob is readable by whoever
  * knows its name and writable by nobody, and the sticky bit stops a reader from replacing it.
  */
-public final class DirectoryBlobStore implements BlobStore {
+public final class DirectoryBlobStore implements ManagedBlobStore {
   /** No file has this id. A bulk import or a restore uses it for the blobs that it is writing. */
   public static final long TEMPORARY_FILE_ID = 0;
 
-  private static final int SUBDIRECTORY_COUNT = 1024;
   private static final int ROOT_MODE = 0711;
   private static final int SUBDIRECTORY_MODE = 01733;
   static final int BLOB_MODE = 0444;
@@ -43,64 +45,111 @@ public final class DirectoryBlobStore implements BlobStore {
       Set.of("ext4", "xfs", "btrfs", "nfs", "nfs4", "lustre");
 
   private final Path root;
-  private final @Nullable ClusterCheck clusterCheck;
   private volatile @Nullable String fileSystemType;
 
   public DirectoryBlobStore(Path root) {
-    this(root, null);
-  }
-
-  private DirectoryBlobStore(Path root, @Nullable ClusterCheck clusterCheck) {
     this.root = root;
-    this.clusterCheck = clusterCheck;
   }
 
   public DirectoryBlobStore(Settings settings) {
     this(settings.getPath(Setting.CONTENT_DIRECTORY));
   }
 
-  DirectoryBlobStore withCheck(ClusterCheck check) {
-    return new DirectoryBlobStore(root, check);
+  @Override
+  public String getSettingKey() {
+    return Setting.CONTENT_DIRECTORY.getKey();
   }
 
+  @Override
+  public String getLocation() {
+    return root.toString();
+  }
+
+  @Override
   public ClusterMarker readClusterMarker() throws IOException {
-    return ClusterMarker.readFrom(root);
+    Path file = root.resolve(ClusterMarker.FILE_NAME);
+    try {
+      return ClusterMarker.parseText(this, Files.readString(file), readInode(file));
+    } catch (NoSuchFileException e) {
+      return new ClusterMarker(this, 0, false, List.of());
+    }
   }
 
-  /** Needs the directory's owner. */
-  public boolean hasBlobs() throws IOException {
+  @Override
+  public void writeClusterMarker(ClusterMarker.Text text) throws IOException {
+    Path temporaryFile = Files.createTempFile(root, ClusterMarker.FILE_NAME, ".tmp");
+    try {
+      Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rw-r--r--"));
+      Files.writeString(
+          temporaryFile,
+          text.formatLines(readInode(temporaryFile)),
+          StandardOpenOption.WRITE,
+          StandardOpenOption.SYNC);
+      Files.move(
+          temporaryFile, root.resolve(ClusterMarker.FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    syncDirectory(root);
+  }
+
+  private static String readInode(Path file) throws IOException {
+    return String.valueOf(Files.getAttribute(file, "unix:ino"));
+  }
+
+  @Override
+  public void prepareFence() throws IOException {
+    DeletionFence.open(root);
+  }
+
+  @Override
+  public void revokeDeleters() throws IOException {
+    DeletionFence.replaceAll(root);
+  }
+
+  @Override
+  public void listBlobs(BlobVisitor visitor) throws IOException {
     for (int index = 0; index < SUBDIRECTORY_COUNT; index++) {
-      try (Stream<Path> blobs = Files.list(getSubdirectory(index))) {
-        if (blobs.findAny().isPresent()) {
-          return true;
+      try (var files = Files.newDirectoryStream(getSubdirectory(index))) {
+        for (Path file : files) {
+          if (!visitFile(file, visitor)) {
+            return;
+          }
         }
       }
     }
-    return false;
   }
 
-  /** Returns whether the directory has the marker that only {@link #initialize} writes. */
+  private boolean visitFile(Path file, BlobVisitor visitor) throws IOException {
+    BlobName name = BlobName.parsePath(root.relativize(file).toString());
+    BasicFileAttributes attributes;
+    try {
+      attributes = Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+    } catch (NoSuchFileException e) {
+      return true;
+    }
+    return name == null
+        || !attributes.isRegularFile()
+        || visitor.visitBlob(name, attributes.size(), attributes.lastModifiedTime().toInstant());
+  }
+
+  @Override
   public boolean isInitialized() {
     return Files.isRegularFile(root.resolve(MARKER_NAME));
   }
 
-  /**
-   * Returns a text that is equal on every machine that mounts the directory, but not for a copy.
-   */
+  @Override
   public String readIdentity() throws IOException {
     Path marker = root.resolve(MARKER_NAME);
     return Files.getAttribute(marker, "unix:ino") + "@" + Files.getLastModifiedTime(marker);
   }
 
-  /** Returns whether the directory has all subdirectories, as one of format 1 does. */
+  @Override
   public boolean hasLayout() {
     return Files.isDirectory(getSubdirectory(SUBDIRECTORY_COUNT - 1));
   }
 
-  /**
-   * Creates the subdirectories, and then the marker. Idempotent, and keeps existing blobs. Only an
-   * operator's command may call it: a server that did would prepare an empty mount point.
-   */
+  @Override
   public void initialize() throws IOException {
     if (isInitialized()) {
       return;
@@ -122,7 +171,7 @@ public final class DirectoryBlobStore implements BlobStore {
     syncDirectory(root);
   }
 
-  /** Throws unless the directory {@linkplain #isInitialized is initialized}. */
+  @Override
   public void requireInitialized() throws IOException {
     if (!isInitialized()) {
       throw new IOException(
@@ -133,16 +182,13 @@ public final class DirectoryBlobStore implements BlobStore {
   }
 
   public Path getBlobPath(long fileId, ByteString key) {
-    return getSubdirectory(key).resolve(fileId + "-" + HexFormat.of().formatHex(key.toByteArray()));
+    return root.resolve(new BlobName(fileId, key).formatPath());
   }
 
   @Override
   public WritableBlob createBlob(long fileId, ByteString key) throws IOException {
     Path path = getBlobPath(fileId, key);
     requireInitialized();
-    if (clusterCheck != null) {
-      clusterCheck.requireOwnDirectory(root);
-    }
     return openFile(path, /* create= */ true);
   }
 
@@ -192,6 +238,41 @@ public final class DirectoryBlobStore implements BlobStore {
     }
   }
 
+  @Override
+  public void deleteTemporaryBlobs() throws IOException {
+    deleteTemporaryBlobs(ByteString.EMPTY);
+  }
+
+  @Override
+  public WritableBlob createReplacement(long fileId, ByteString key) throws IOException {
+    ByteString temporaryKey =
+        createTemporaryKey(ContentCalls.generateKey().substring(Integer.BYTES));
+    WritableBlob blob = createBlob(TEMPORARY_FILE_ID, temporaryKey);
+    return new WritableBlob() {
+      @Override
+      public long append(ByteBuffer source) throws IOException {
+        return blob.append(source);
+      }
+
+      @Override
+      public void readFully(ByteBuffer destination, long position) throws IOException {
+        blob.readFully(destination, position);
+      }
+
+      @Override
+      public void seal() throws IOException {
+        blob.seal();
+        renameBlob(temporaryKey, fileId, key);
+      }
+
+      @Override
+      public void close() throws IOException {
+        blob.close();
+        Files.deleteIfExists(getBlobPath(TEMPORARY_FILE_ID, temporaryKey));
+      }
+    };
+  }
+
   private static boolean deleteUnlessDirectory(Path path) throws IOException {
     return !isDirectory(path) && Files.deleteIfExists(path);
   }
@@ -219,11 +300,6 @@ public final class DirectoryBlobStore implements BlobStore {
   public Deleter beginDeletion() throws IOException {
     requireInitialized();
     DeletionFence fence = DeletionFence.open(root);
-    if (clusterCheck != null) {
-      // A collector registers no writer, so no other reply tells it of a restore.
-      clusterCheck.fetchIdentity();
-      clusterCheck.requireOwnDirectory(root);
-    }
     return new Deleter() {
       @Override
       public boolean deleteBlob(long fileId, ByteString key) throws IOException {
@@ -244,12 +320,8 @@ public final class DirectoryBlobStore implements BlobStore {
     return new Capacity(store.getTotalSpace(), store.getUsableSpace());
   }
 
-  private Path getSubdirectory(ByteString key) {
-    return getSubdirectory(Math.floorMod(key.asReadOnlyByteBuffer().getInt(), SUBDIRECTORY_COUNT));
-  }
-
   private Path getSubdirectory(int index) {
-    return root.resolve(HexFormat.of().toHexDigits(index, 3));
+    return root.resolve(BlobName.formatSubdirectory(index));
   }
 
   private BlobFile openFile(Path path, boolean create) throws IOException {

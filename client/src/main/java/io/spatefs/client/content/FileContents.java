@@ -38,9 +38,9 @@ public final class FileContents implements AutoCloseable {
     this(client, blobStore, Settings.DEFAULTS);
   }
 
-  /** Uses the directory {@code content.directory}. */
+  /** Uses {@code content.url} or {@code content.directory}. */
   public FileContents(SpateClient client, Settings settings) {
-    this(client, new DirectoryBlobStore(settings), settings);
+    this(client, BlobStores.openStore(settings), settings);
   }
 
   /** Renews open files often enough for the collector's timeouts in {@code settings}. */

@@ -2,7 +2,7 @@ package io.spatefs.client.content;
 
 import java.io.IOException;
 
-/** {@code content.directory} is not that of the cluster at the configured addresses. */
+/** The blob store is not that of the cluster at the configured addresses. */
 public final class ForeignDirectoryException extends IOException {
   private static final long serialVersionUID = 1;
 

@@ -23,7 +23,7 @@ class ClusterMarkerTest {
   @Test
   void unmarkedDirectoryServesOnlyClustersWithoutAMarkedOne() throws IOException {
     assertThat(CLUSTERS)
-        .filteredOn(ClusterMarker.readFrom(directory)::acceptsCluster)
+        .filteredOn(new DirectoryBlobStore(directory).readClusterMarker()::acceptsCluster)
         .containsExactly(UNASSIGNED, UNBOUND);
   }
 
@@ -32,7 +32,7 @@ class ClusterMarkerTest {
     Files.writeString(directory.resolve("spate-cluster"), " 00000000000000AB \r\n\r\n");
 
     assertThat(CLUSTERS)
-        .filteredOn(ClusterMarker.readFrom(directory)::acceptsCluster)
+        .filteredOn(new DirectoryBlobStore(directory).readClusterMarker()::acceptsCluster)
         .containsExactly(UNBOUND, BOUND);
   }
 
@@ -40,7 +40,7 @@ class ClusterMarkerTest {
   void emptyMarkerIsAnError() throws IOException {
     Files.createFile(directory.resolve("spate-cluster"));
 
-    assertThatThrownBy(() -> ClusterMarker.readFrom(directory))
+    assertThatThrownBy(() -> new DirectoryBlobStore(directory).readClusterMarker())
         .hasMessageContaining("spate-cluster is malformed");
   }
 }

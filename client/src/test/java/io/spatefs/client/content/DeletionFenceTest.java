@@ -65,7 +65,7 @@ class DeletionFenceTest {
     Path fence = findFence();
     Files.createFile(fence.resolve("0"));
 
-    store.readClusterMarker().reassignDirectory(1, List.of());
+    store.readClusterMarker().reassignStore(1, List.of());
 
     assertThat(findFence()).isNotEqualTo(fence).isEmptyDirectory();
   }

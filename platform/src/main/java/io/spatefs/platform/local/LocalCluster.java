@@ -4,8 +4,9 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
+import io.spatefs.client.content.BlobStores;
 import io.spatefs.client.content.ClusterMarker;
-import io.spatefs.client.content.DirectoryBlobStore;
+import io.spatefs.client.content.ManagedBlobStore;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.config.Setting;
@@ -272,8 +273,8 @@ public final class LocalCluster implements AutoCloseable {
   /** Initializes the directory of a new cluster or of format 1, but never an empty mount point. */
   private void prepareContentDirectory(boolean newCluster) throws IOException {
     Settings settings = loadSettings();
-    if (settings.isSet(Setting.CONTENT_DIRECTORY)) {
-      DirectoryBlobStore blobStore = new DirectoryBlobStore(settings);
+    if (BlobStores.isConfigured(settings)) {
+      ManagedBlobStore blobStore = BlobStores.openStore(settings);
       if (newCluster || blobStore.hasLayout()) {
         blobStore.initialize();
       } else if (!options.isStoreOnly()) {
@@ -284,9 +285,9 @@ public final class LocalCluster implements AutoCloseable {
 
   private void startCollector() throws IOException {
     Settings settings = loadSettings();
-    if (settings.isSet(Setting.CONTENT_DIRECTORY)) {
+    if (BlobStores.isConfigured(settings)) {
       try (SpateClient client = SpateClient.connect(settings)) {
-        ClusterMarker.bindDirectory(client, new DirectoryBlobStore(settings));
+        ClusterMarker.bindStore(client, BlobStores.openStore(settings));
       } catch (SpateException | ConfigurationException _) {
         // The servers must start without a valid token too. The collector retries, and logs why.
       }
