@@ -54,3 +54,23 @@ Sparse blobs would have saved the space with no change of extents, but `du` and 
 import and a restore write pages of extents themselves. Page keys follow from the seed, the partition and a counter, so a repeated command overwrites its pages and
 `--abandon` finds them. A restore builds a new tree for each file whose source it replaces. It omits the old pages, which nothing would ever collect.
 The rows of an unfinished transaction may share them, so one more pass over the entries first finds the pages that a restored row still references.
+
+## Ownership
+
+The collector deleted the sources of an `--own-source` import although a second import had adopted them. The first fix made an import scan the trash and the garbage. It missed
+a tree that still existed, one that awaited reclamation, sources in extent pages, and other clusters.
+
+| Option | Verdict |
+|---|---|
+| Scan entries and pages too | Rejected on paper: each import would read the whole store, and renames and reclamation move rows past a scan |
+| A table of owned directories in the store | Rejected on paper: it knows one cluster and one path of a directory, and nothing tells when a record may go |
+| An extended attribute of the source | Rejected on paper: NFS version 3 has none |
+| **A symbolic link `.spate-owner` in the source directory, which names the import** | Chosen. It is created with its value in one call, and reading it cannot block |
+
+The collector deletes a source only if the nearest such claim names the import that its row names, and checks that last. An import refuses a directory with a claim in, above or below it.
+So a second import needs the removal of the claim, and that ends all deletions for the first, wherever its rows are. The cost is 9 bytes per owned file, and one `lstat` per imported directory.
+
+The id is a hash of the source's identity and the id of the destination, so resumed runs and shares agree on it without a record. The claim follows the publication, because it changes the mtime of the
+source directory and with it the identity. A kill between the two leaves the sources undeleted. Rows of formats 1 to 4 have the id 0, so their sources stay unless the operator creates the claim `import-0`.
+
+An import without `--own-source` leaves no mark, since its source may be read-only. Giving its files to a later or concurrent `--own-source` import is therefore like deleting them.

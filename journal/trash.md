@@ -30,7 +30,7 @@ The writers of a file are removed when it enters the trash. Otherwise an abandon
 |---|---|---|
 | A user purged another's tree, which they could not have deleted | The directory's row was theirs to purge, its children were invisible to them, and only the command checked for children | The namenode asks each fragment for children and rows |
 | `rm -r DIR` kept nothing if only `DIR` had a retention, as in an upgraded cluster | The retention came from the ancestors alone | The directory's own counts too |
-| A second import of a deleted `--own-source` tree lost its sources at the expiry | Nothing told the import of the pending deletion | An import that adopts files first scans the trash and the garbage for owned sources in its directory. Disowning at the deletion would never free them, and bypassing the trash would leave imports without undo |
+| A second import of a deleted `--own-source` tree lost its sources at the expiry | Nothing told the import of the pending deletion | A scan of the trash and the garbage, since replaced by [a claim](adopted-sources.md#ownership). Disowning at the deletion would never free them, and bypassing the trash would leave imports without undo |
 | The purge of a hard link past its expiry freed the file of a later name | The inode reset its count at the expiry, but the name stayed until a collector's pass | No reset. A stale count only delays the freeing |
 
 ## Cost

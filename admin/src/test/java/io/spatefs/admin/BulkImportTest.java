@@ -167,7 +167,13 @@ class BulkImportTest {
       PartitionLoader.open(admin, TestStore.PARTITION_COUNT / 2).close();
       var job =
           new ImportJob(
-              source, SpatePath.parse(path), new ContentDirectory(settings), copied, 1, progress);
+              source,
+              SpatePath.parse(path),
+              new ContentDirectory(settings),
+              copied,
+              null,
+              1,
+              progress);
       assertThatThrownBy(new BulkImport(offlineStore, job)::importShare)
           .hasMessageContaining("another process claimed partition 20");
     }

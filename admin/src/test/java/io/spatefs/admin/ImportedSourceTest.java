@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.fsck.Fsck;
 import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.client.content.SourceClaims;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.EntryRow;
@@ -21,8 +22,10 @@ import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.time.Instant;
 import java.time.temporal.ChronoField;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +78,24 @@ class ImportedSourceTest {
 
   private static EntryRow readEntry(String path) {
     return Objects.requireNonNull(store.readNamespace().get(path));
+  }
+
+  @Test
+  void importAfterTheRemovalOfAClaimHasAnotherId() throws Exception {
+    Path claim = SourceClaims.getClaimPath(tree);
+    Set<Long> importIds = new HashSet<>();
+    for (String destination : List.of("/owner", "/successor")) {
+      Files.deleteIfExists(claim);
+      store.runCommand(new ImportCommand(), "--bulk", "--own-source", "--tree", tree, destination);
+      long importId =
+          readEntry(destination + "/file").getContent().getExtents(0).getSource().getImportId();
+      assertThat(Files.readSymbolicLink(claim)).hasToString("import-" + Long.toHexString(importId));
+      importIds.add(importId);
+    }
+    assertThat(importIds).hasSize(2);
+    assertThatThrownBy(
+            () -> store.runCommand(new ImportCommand(), "--bulk", "--tree", tree, "/refused"))
+        .hasMessageContaining("the collector may delete");
   }
 
   @Test

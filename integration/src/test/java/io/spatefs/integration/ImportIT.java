@@ -15,6 +15,7 @@ import io.spatefs.client.content.ContentStreams;
 import io.spatefs.client.content.ExternalSources;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.client.content.SourceClaims;
 import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.RecordKeys;
@@ -24,6 +25,7 @@ import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.CollectGarbageRequest;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.ExternalSource;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.synthetic.SyntheticNamespace;
 import java.io.ByteArrayOutputStream;
@@ -168,22 +170,30 @@ class ImportIT {
   }
 
   @Test
-  void refusesTheSourceOfADeletedFile(@TempDir Path directory) throws IOException {
+  void refusesASourceThatAnotherImportOwns(@TempDir Path directory) throws IOException {
     LocalCluster cluster = SharedCluster.get();
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
     Path tree = Files.createDirectory(directory.resolve("tree"));
+    Path child = Files.createDirectory(tree.resolve("child"));
     Path alias = Files.createSymbolicLink(directory.resolve("alias"), directory).resolve("tree");
-    Files.writeString(tree.resolve("file"), "bytes");
+    Files.writeString(child.resolve("file"), "bytes");
     String top = SharedCluster.createDirectory();
     try (SpateClient client = SharedCluster.connect()) {
       client.execute(TrashRequests.setRetention(SpatePath.parse(top), Duration.ofDays(1)));
       Cli.runInProcess(cluster, "import", "--tree=" + tree, "--own-source", top + "/owned")
           .requireOutput();
-      client.delete(top + "/owned/file", false);
+      try {
+        Cli.runInProcess(cluster, "import", "--tree=" + tree, top + "/again")
+            .assertError("the collector may delete");
+      } finally {
+        client.delete(top + "/owned", true);
+      }
     }
 
-    Cli.runInProcess(cluster, "import", "--tree=" + alias, top + "/again")
-        .assertError("the collector will delete it");
+    for (Path overlapping : List.of(alias, child, directory)) {
+      Cli.runInProcess(cluster, "import", "--tree=" + overlapping, top + "/again")
+          .assertError("the collector may delete");
+    }
     Cli.runInProcess(cluster, "import", "--tree=" + tree, "--copy", top + "/again").requireOutput();
   }
 
@@ -211,17 +221,20 @@ class ImportIT {
               .setCollectGarbage(
                   CollectGarbageRequest.newBuilder().setMaxTimestampMicros(Long.MAX_VALUE));
       garbageRequest.getLocatorBuilder().setPartition(partition);
-      List<Path> garbageSources =
+      List<ExternalSource> garbageSources =
           await()
               .atMost(Duration.ofMinutes(1))
               .until(
                   () ->
                       client.execute(garbageRequest).getContent().getGarbageList().stream()
                           .flatMap(garbage -> garbage.getOwnedSourcesList().stream())
-                          .map(ExternalSources::getPath)
                           .toList(),
                   sources -> !sources.isEmpty());
-      assertThat(garbageSources).containsExactly(deleted.toRealPath());
+      assertThat(garbageSources)
+          .map(ExternalSources::getPath)
+          .containsExactly(deleted.toRealPath());
+      assertThat(Files.readSymbolicLink(SourceClaims.getClaimPath(second)))
+          .hasToString("import-" + Long.toHexString(garbageSources.getFirst().getImportId()));
     }
   }
 

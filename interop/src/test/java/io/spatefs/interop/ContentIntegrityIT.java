@@ -13,6 +13,7 @@ import io.spatefs.client.content.DataSeeker;
 import io.spatefs.client.content.ExternalSources;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.client.content.SourceClaims;
 import io.spatefs.protocol.ExtentPages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
@@ -31,6 +32,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -319,6 +321,10 @@ class ContentIntegrityIT extends ContentsFixture {
 
   private static ClientRequest.Builder addAdoption(
       ClientRequest.Builder request, Path source, boolean owned) throws IOException {
+    Path parent = Objects.requireNonNull(source.getParent());
+    if (owned && !Files.isSymbolicLink(SourceClaims.getClaimPath(parent))) {
+      SourceClaims.createClaim(parent, 0);
+    }
     FileContent content =
         ExternalSources.createContent(ExternalSources.describeFile(source, owned));
     if (request.hasCreate()) {

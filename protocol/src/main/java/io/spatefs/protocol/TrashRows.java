@@ -1,21 +1,14 @@
 package io.spatefs.protocol;
 
-import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ExpireTrashRequest;
-import io.spatefs.protocol.wire.Extent;
-import io.spatefs.protocol.wire.ExternalSource;
-import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
 import io.spatefs.protocol.wire.TrashQueue;
-import io.spatefs.protocol.wire.TrashRow;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /** What namenodes, the collector and the offline tools agree on about the trash. */
 public final class TrashRows {
@@ -24,27 +17,7 @@ public final class TrashRows {
 
   public static final Duration MAX_RETENTION = Duration.ofDays(3650);
 
-  /**
-   * The tags of the rows that lead to the deletion of a source, in the order that it passes them.
-   */
-  public static final List<Byte> DELETED_SOURCE_TAGS =
-      List.of(RecordKeys.TRASH_ROW_TAG, RecordKeys.GARBAGE_TAG);
-
   private TrashRows() {}
-
-  /** Returns the paths of the owned sources in a row with one of {@link #DELETED_SOURCE_TAGS}. */
-  public static List<ByteString> listOwnedPaths(ByteString key, ByteString value) {
-    Stream<ExternalSource> sources =
-        key.byteAt(0) == RecordKeys.GARBAGE_TAG
-            ? Messages.parse(Garbage.parser(), value).getOwnedSourcesList().stream()
-            : Messages.parse(TrashRow.parser(), value)
-                .getEntry()
-                .getContent()
-                .getExtentsList()
-                .stream()
-                .map(Extent::getSource);
-    return sources.filter(ExternalSource::getOwned).map(ExternalSource::getPath).toList();
-  }
 
   /** Returns the retention that a {@code Deletion.retention_seconds} stands for. */
   public static long getRetentionMicros(int retentionSeconds, long defaultMicros) {

@@ -19,7 +19,6 @@ import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -109,6 +108,7 @@ public final class ImportCommand implements Callable<Integer> {
                 destination,
                 contents,
                 sourceOptions.isCopied(),
+                sourceOptions.findOwnedDirectory(),
                 threads.getThreadCount(),
                 progress);
         boolean published = bulk ? importBulk(settings, job, share) : importOnline(settings, job);
@@ -136,10 +136,6 @@ public final class ImportCommand implements Callable<Integer> {
           job.contents().requireCluster(cut);
         }
       }
-      Path adopted = sourceOptions.findAdoptedDirectory();
-      if (adopted != null) {
-        new DeletedSources(adopted).requireNone(offlineStore.getRows());
-      }
       return new BulkImport(offlineStore, job).importShare();
     }
   }
@@ -148,10 +144,6 @@ public final class ImportCommand implements Callable<Integer> {
     try (SpateClient client = SpateClient.connect(settings);
         FileContents files =
             job.copied() ? new FileContents(client, job.contents().getBlobStore()) : null) {
-      Path adopted = sourceOptions.findAdoptedDirectory();
-      if (adopted != null) {
-        new DeletedSources(adopted).requireNone(client);
-      }
       OnlineImport.importTree(client, job, files);
       return true;
     }

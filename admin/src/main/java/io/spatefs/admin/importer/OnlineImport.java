@@ -80,6 +80,7 @@ final class OnlineImport {
     OnlineImport run = new OnlineImport(client, job, files);
     try (ImportLock lock = run.lock) {
       run.completeEntry(0, job.destination(), job.source().getTopAttributes(), lock.getTopId());
+      job.claimSource(lock.getTopId());
     }
   }
 
@@ -182,9 +183,10 @@ final class OnlineImport {
       job.source()
           .visitChildren(
               index,
-              (childIndex, name, child) ->
-                  group.forkTask(
-                      () -> importName(childIndex, path.resolve(name), child.build(), id)));
+              (childIndex, name, child) -> {
+                job.setImportId(child, lock.getTopId());
+                group.forkTask(() -> importName(childIndex, path.resolve(name), child.build(), id));
+              });
     }
   }
 

@@ -12,6 +12,7 @@ import io.spatefs.admin.source.ListingReader;
 import io.spatefs.admin.source.SourceTree;
 import io.spatefs.admin.source.StagedTree;
 import io.spatefs.admin.source.SyntheticTree;
+import io.spatefs.admin.source.UnclaimedReader;
 import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
@@ -111,6 +112,10 @@ final class SourceOptions {
             || Files.getFileStore(directory).isReadOnly(),
         "--skip-checksums needs a read-only mount, because a chmod or a new hard link in %s would make a file unreadable; omit it, or import a read-only snapshot",
         directory);
+    checkArgument(
+        !ownSource || directory == null || !Files.exists(directory) || Files.isWritable(directory),
+        "--own-source creates a link in %s, which this account cannot write",
+        directory);
     if (ownSource && directory != null && settings.isSet(Setting.CONTENT_DIRECTORY)) {
       Path contents = settings.getPath(Setting.CONTENT_DIRECTORY);
       checkArgument(
@@ -142,8 +147,13 @@ final class SourceOptions {
     if (directory == null) {
       progress.printMessage(
           "modes are imported as listed; pass --source DIRECTORY to reduce them by its ACLs and ancestors");
-    } else if (!copy && !skipChecksums) {
-      reader = new ChecksummingReader(reader, threadCount, progress::printMessage);
+    } else if (!copy) {
+      if (!metadataOnly) {
+        reader = new UnclaimedReader(reader, directory);
+      }
+      if (!skipChecksums) {
+        reader = new ChecksummingReader(reader, threadCount, progress::printMessage);
+      }
     }
     return StagedTree.stageEntries(
         directory == null ? reader : new AbsoluteLinks(reader, directory, destination),
@@ -168,9 +178,9 @@ final class SourceOptions {
             .formatted(directory, skipChecksums ? "change, chmod, link" : "change");
   }
 
-  /** Returns the directory that the imported files will depend on, if any. */
-  @Nullable Path findAdoptedDirectory() {
-    return copy || metadataOnly ? null : getSourceDirectory();
+  /** Returns the directory whose files the import will own, if any. */
+  @Nullable Path findOwnedDirectory() {
+    return ownSource ? getSourceDirectory() : null;
   }
 
   private Adoption getAdoption() {

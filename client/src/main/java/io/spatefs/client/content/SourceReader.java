@@ -175,7 +175,7 @@ final class SourceReader implements ExtentReader {
         });
   }
 
-  /** Deletes the source, unless its name now belongs to another file. */
+  /** Deletes the source, unless its name belongs to another file or its claim has ended. */
   void deleteSource() throws IOException {
     channel.runTask(opened -> deleteOpenSource());
   }
@@ -191,7 +191,7 @@ final class SourceReader implements ExtentReader {
           directory
               .getFileAttributeView(name, BasicFileAttributeView.class, LinkOption.NOFOLLOW_LINKS)
               .readAttributes();
-      if (named.fileKey().equals(fileKey)) {
+      if (named.fileKey().equals(fileKey) && SourceClaims.isClaimedBy(path, source.getImportId())) {
         directory.deleteFile(name);
       }
     }

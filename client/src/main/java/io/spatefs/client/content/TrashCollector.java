@@ -1,21 +1,16 @@
 package io.spatefs.client.content;
 
-import com.google.protobuf.ByteString;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.TrashRequests;
-import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.TrashRows;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.ExpireTrashRequest;
-import io.spatefs.protocol.wire.ListTrashRequest;
 import io.spatefs.protocol.wire.SurveyRequest;
-import io.spatefs.protocol.wire.TrashReply;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.function.Consumer;
 
 /** Acts on the trash of all partitions. Needs a superuser's token. */
 public final class TrashCollector {
@@ -41,31 +36,6 @@ public final class TrashCollector {
     return Survey.fetchSurvey(client, request).trashBytes().values().stream()
         .mapToLong(Long::longValue)
         .sum();
-  }
-
-  /** Visits in parallel the path of each owned source that is in the trash or is garbage. */
-  public void visitDeletedSources(Consumer<ByteString> visitor) throws IOException {
-    Survey survey =
-        Survey.fetchSurvey(client, SurveyRequest.newBuilder().setWithTrashBytes(true).build());
-    survey.trashBytes().keySet().forEach(survey.withGarbage()::set);
-    tasks.runAll(
-        Survey.shufflePartitions(survey.withGarbage()),
-        partition -> {
-          for (byte tag : TrashRows.DELETED_SOURCE_TAGS) {
-            ListTrashRequest.Builder arguments =
-                ListTrashRequest.newBuilder()
-                    .setOwnedSources(true)
-                    .setStartKey(ByteString.copyFrom(new byte[] {tag}));
-            while (!arguments.getStartKey().isEmpty()) {
-              TrashReply page =
-                  client
-                      .execute(TrashRequests.list(SpatePath.ROOT, partition, arguments))
-                      .getTrash();
-              page.getSourcePathsList().forEach(visitor);
-              arguments.setStartKey(page.getNextKey());
-            }
-          }
-        });
   }
 
   /** Makes garbage of all that is in the trash now. */

@@ -95,6 +95,7 @@ class ExternalSourcesTest {
     Path other = writeFile(Files.createDirectory(directory.resolve("other")).resolve("f"), "other");
     List<ExternalSource> sources =
         List.of(ExternalSources.describeFile(own, true), describeAsListed(own).build());
+    SourceClaims.createClaim(directory, 0);
     Files.move(directory.resolve("own"), directory.resolve("moved"));
     Files.createSymbolicLink(directory.resolve("own"), directory.resolve("other"));
     for (ExternalSource source : sources) {
@@ -102,6 +103,19 @@ class ExternalSourcesTest {
       ExternalSources.deleteSource(source);
     }
     assertThat(other).hasContent("other");
+  }
+
+  @Test
+  void deletesASourceOnlyBelowTheClaimOfItsImport() throws IOException {
+    Path file = writeFile(Files.createDirectory(directory.resolve("run")).resolve("f"), "bytes");
+    ExternalSource.Builder source = ExternalSources.describeFile(file, true).toBuilder();
+    ExternalSources.deleteSource(source.setImportId(1).build());
+    SourceClaims.createClaim(directory, 2);
+    ExternalSources.deleteSource(source.build());
+    assertThat(file).exists();
+
+    ExternalSources.deleteSource(source.setImportId(2).build());
+    assertThat(file).doesNotExist();
   }
 
   @Test

@@ -128,6 +128,7 @@ class ImportFenceIT {
               destination,
               new ContentDirectory(cluster.loadSettings()),
               files != null,
+              null,
               1,
               progress);
       OnlineImport.importTree(client, job, files);
