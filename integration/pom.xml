@@ -102,7 +102,7 @@
   </build>
   <profiles>
     <profile>
-      <!-- -DfullSize runs the edge cases with millions of files; see docs/edge-cases.md. -->
+      <!-- -DfullSize runs the edge cases with millions of files; see journal/test-inventory.md. -->
       <id>full-size</id>
       <activation>
         <property>

@@ -32,6 +32,6 @@ saturated fleet stays correct but amplifies faults. The scenario was then limite
 beforehand. It had newer code, 52 cores for namenodes and resizing limited to a third, so it does not show which of these mattered. It had no network partition or power loss.
 Several times the p99 of a second rose above 2 s, once to 5 s, and fell again unaided. The cause was not isolated.
 
-**The third run** followed the changes of [takeover.md](takeover.md), with doubling resizes. Its figures are in [the manual](../docs/chaos.md). It lost 4 of its 12 namenode machines after 5.5 minutes, to save machine time.
+**The third run** followed the changes of [takeover.md](takeover.md), with doubling resizes. Its figures are among [the earlier measurements](earlier-measurements.md#faults). It lost 4 of its 12 namenode machines after 5.5 minutes, to save machine time.
 Before that, none of 34 kills and 4 of 41 freezes delayed an operation by more than 600 ms, at most 836 ms. Afterwards 19 of 170 kills and 31 of 181 freezes did. This run had no timeline logging, so a lack of CPU
 is the likely cause and not a shown one. A trial of 2 minutes on all 12 machines had stalls of at most 363 ms in 8 kills and 538 ms in 19 freezes.

@@ -3,7 +3,7 @@
 ## Problem
 
 Every path component of every system call on a mount was a request, 8 per call in the `tasks` workload. A cache had to end that without ever being stale, and a frozen mount could delay a write by at most a second.
-This page is about the servers' side. The rules are M1 to M4 in [architecture.md](../docs/architecture.md#client-caches).
+This page is about the servers' side. The rules are M1 to M4 in [invariants.md](invariants.md#client-caches).
 
 The first version, in af1979db, never reached main. It trusted the namenodes' clocks, stalled writes for up to 950 ms after an owner froze, and cost most `mkdir`s a second commit. The second keeps its tables and replaces its leases.
 

@@ -8,7 +8,7 @@
 | The owner of a listing asks its peers | One client round trip, but a read that waits for up to 1,000 peer calls inside a namenode. Not built. |
 | The client asks, in parallel for a page (chosen) | No change to the servers. The load generator does not pay. |
 
-`docs/interfaces.md` has the cost. A caller that does not need the times gets 0, never the stored half of the value.
+[The measurements](earlier-measurements.md#directories-and-links) have the cost. A caller that does not need the times gets 0, never the stored half of the value.
 
 A subdirectory can leave between its page and the request for its time. Dropping it, as `ls` does, would break the atomic page: a directory renamed within
 the page would have neither name. The client fetches the page again and keeps the times that it has by id, so a further attempt asks only for new subdirectories.

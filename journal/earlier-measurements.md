@@ -326,7 +326,7 @@ Reclamation proceeds at about 8,000 entries per second.
 ### Recursive delete
 
 Deleting one's own tree takes one commit. If the tree has directories of another user, directories without full access for their owner, or
-directories that 0.1.0 created, those are [visited](../docs/architecture.md#recursive-delete) first. Other operations continue meanwhile. A superuser needs no visit.
+directories that 0.1.0 created, those are [visited](invariants.md#recursive-delete) first. Other operations continue meanwhile. A superuser needs no visit.
 The delete of a tree with hard links also [waits for their counts](../docs/guarantees.md#link-counts).
 
 These runs of `spate bench replay` had 8-core machines, six instances and connected clients, with 1,000 stats and 200 writes per second below the deleted directory. One run each.
@@ -576,7 +576,7 @@ checks after each commit, which add four queries and up to three round trips to 
 | `pipeline`, write p99 | 68–78 ms | 41–79 ms |
 | `spotify`, store CPU per operation | 70–83 µs | 93–103 µs |
 | `spotify`, write p99 | 8–12 ms | 13–15 ms |
-| Bytes per imported entry and copy | [see import](../docs/import.md#speed-and-size) | 228 |
+| Bytes per imported entry and copy | [see import](#import) | 228 |
 
 ## Import
 

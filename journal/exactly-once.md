@@ -14,7 +14,7 @@ mutation would add a round trip to every write.
    retry. A first attempt that is newer skips the lookup. Retries always read the store, after the writes decided before them are durable.
 
 Option 2 was built. It keeps nothing per outcome, and costs a store read only for retries and for the first
-attempts that are older than one. Its assumption, at most one delivery per attempt, is E2 in `docs/architecture.md`.
+attempts that are older than one. Its assumption, at most one delivery per attempt, is E2 in `invariants.md`.
 
 ## A mistake
 

@@ -6,7 +6,7 @@
 ([profile](where-the-time-goes.md)). On one machine at 100,000 operations/s the coordinators used 60 of the servers' 245 µs per operation, and their load grew with the fleet.
 
 Without a clock a pause is invisible, and writes proceed without any one coordinator. So an operation must hear from two of the three during its call. It need not do so more than once, nor before it starts.
-[architecture.md](../docs/architecture.md#paused-machines) has the rules that follow.
+[invariants.md](invariants.md#paused-machines) has the rules that follow.
 
 ## Options
 

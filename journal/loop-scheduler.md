@@ -8,7 +8,7 @@ None of them had a test of its times, because the simulator charges no CPU time.
 
 ## Design
 
-`LoopScheduler` has the queues and the only timer that yields to the sockets. [The architecture](../docs/architecture.md#overload) lists its classes.
+`LoopScheduler` has the queues and the only timer that yields to the sockets. [The invariants](invariants.md#overload) list its classes.
 
 | Option | Verdict |
 |---|---|

@@ -30,7 +30,7 @@ partitions took over 10 s; they are batched now (not measured by itself).
 
 ## Comparison
 
-docs/postgresql.md has the conditions. Runs alternated, at 20,000 operations/s. Cores are sampled from
+[The earlier measurements](earlier-measurements.md#postgresql-against-the-default-store) have the conditions. Runs alternated, at 20,000 operations/s. Cores are sampled from
 `/proc` over the measured 10 s. The JVMs were 20 to 45 s old, so compilation is in every figure.
 
 | Run | PostgreSQL + nodes, cores | read / write p99, ms | Default store, cores | read / write p99, ms |

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Prints the table of docs/interfaces.md. Runs only with {@code -Dit.test=InterfaceBenchmark}. */
+/** Prints the latency of each interface. Runs only with {@code -Dit.test=InterfaceBenchmark}. */
 class InterfaceBenchmark {
   private static final List<String> INTERFACES = List.of("java", "hadoop", "webhdfs", "mount");
   private static final int MAX_PENDING_CREATES = 2000;

@@ -29,7 +29,7 @@ import org.apache.hadoop.fs.permission.FsPermission;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 
-/** Hadoop's own suites. docs/hadoop.md lists those that do not apply. */
+/** Hadoop's own suites. journal/test-inventory.md lists those that do not apply. */
 class ContractSuitesIT {
   @Nested
   class Append extends AbstractContractAppendTest {
