@@ -8,6 +8,10 @@
   </parent>
   <artifactId>spate-cli</artifactId>
 
+  <properties>
+    <s3.groups>software.amazon,org.apache.httpcomponents,org.reactivestreams</s3.groups>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.spatefs</groupId>
@@ -53,6 +57,12 @@
     <dependency>
       <groupId>io.spatefs</groupId>
       <artifactId>spate-observability</artifactId>
+    </dependency>
+    <!-- It and its dependencies go to lib/s3, which only content.url loads. -->
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-s3</artifactId>
+      <scope>provided</scope>
     </dependency>
     <!-- The tools go to lib/tools, which the manifest of spate.jar does not name. -->
     <dependency>
@@ -154,7 +164,35 @@
             <configuration>
               <outputDirectory>${project.build.directory}/lib/tools</outputDirectory>
               <includeScope>provided</includeScope>
+              <excludeGroupIds>${s3.groups}</excludeGroupIds>
+              <excludeArtifactIds>spate-s3</excludeArtifactIds>
               <!-- A new version then replaces the earlier one, which lib/tools/* would also load. -->
+              <stripVersion>true</stripVersion>
+              <silent>true</silent>
+            </configuration>
+          </execution>
+          <execution>
+            <id>copy-s3-module</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/lib/s3</outputDirectory>
+              <includeArtifactIds>spate-s3</includeArtifactIds>
+              <stripVersion>true</stripVersion>
+              <silent>true</silent>
+            </configuration>
+          </execution>
+          <execution>
+            <id>copy-s3-libraries</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/lib/s3</outputDirectory>
+              <includeGroupIds>${s3.groups}</includeGroupIds>
               <stripVersion>true</stripVersion>
               <silent>true</silent>
             </configuration>

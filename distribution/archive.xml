@@ -27,6 +27,10 @@
       <outputDirectory>lib/tools</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>../cli/target/lib/s3</directory>
+      <outputDirectory>lib/s3</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>systemd</directory>
     </fileSet>
     <fileSet>

@@ -18,6 +18,11 @@
       <artifactId>spate-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-s3</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.hadoop</groupId>
       <artifactId>hadoop-client-api</artifactId>
       <version>${hadoop.version}</version>
@@ -79,6 +84,18 @@
                 <relocation>
                   <pattern>io.netty</pattern>
                   <shadedPattern>io.spatefs.shaded.io.netty</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>software.amazon</pattern>
+                  <shadedPattern>io.spatefs.shaded.software.amazon</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.apache.hc</pattern>
+                  <shadedPattern>io.spatefs.shaded.org.apache.hc</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.reactivestreams</pattern>
+                  <shadedPattern>io.spatefs.shaded.org.reactivestreams</shadedPattern>
                 </relocation>
               </relocations>
               <transformers>

@@ -43,7 +43,7 @@ final class CollectorCommand implements Callable<Integer> {
   @Option(
       names = "--init",
       description =
-          "Prepares content.directory, which must be mounted, and exits. Keeps its blobs.")
+          "Prepares content.url or the mounted content.directory, and exits. Keeps its blobs.")
   boolean initialize;
 
   // Saves reading every source and blob that lacks checksums. Off because a chmod of such a source

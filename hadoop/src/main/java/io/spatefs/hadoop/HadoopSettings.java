@@ -1,5 +1,6 @@
 package io.spatefs.hadoop;
 
+import io.spatefs.client.content.BlobStores;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Principal;
@@ -15,6 +16,8 @@ import org.apache.hadoop.security.UserGroupInformation;
 final class HadoopSettings {
   private static final String PREFIX = "fs.spate.";
   private static final String CONFIG_KEY = PREFIX + "config";
+  private static final List<Setting> LOCATION_SETTINGS =
+      List.of(Setting.CONTENT_DIRECTORY, Setting.CONTENT_URL, Setting.CONTENT_S3_ENDPOINT);
 
   private HadoopSettings() {}
 
@@ -25,13 +28,14 @@ final class HadoopSettings {
     String key = named ? CONFIG_KEY + "." + authority : CONFIG_KEY;
     String file = configuration.getTrimmed(key, named ? null : System.getenv("SPATE_CONFIG"));
     Settings settings = file == null ? Settings.DEFAULTS : Settings.load(Path.of(file));
+    boolean located = BlobStores.isConfigured(settings);
     for (Setting setting : Setting.values()) {
       String value = configuration.getTrimmed(PREFIX + setting.getKey());
       // These would make the name stand for another cluster.
       boolean fixed =
           named
               && (setting == Setting.COORDINATOR_ADDRESSES
-                  || (setting == Setting.CONTENT_DIRECTORY && settings.isSet(setting)));
+                  || (LOCATION_SETTINGS.contains(setting) && located));
       if (value != null && !fixed) {
         settings = settings.with(setting, value);
       }

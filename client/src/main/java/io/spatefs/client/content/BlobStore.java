@@ -80,6 +80,14 @@ public interface BlobStore {
     /** Keeps the blob usable until it is closed, although the caller deletes it next. */
     default void prepareDeletion() throws IOException {}
 
+    /**
+     * Gives up a blob that will never be published. It stays usable until it is closed, and the
+     * call may also follow that. Returns false if the caller must use {@link BlobStore#deleteBlob}.
+     */
+    default boolean discard() throws IOException {
+      return false;
+    }
+
     /** Ends writing, and makes the blob durable and readable by other clients. */
     void seal() throws IOException;
   }

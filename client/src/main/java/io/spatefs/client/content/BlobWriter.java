@@ -114,6 +114,11 @@ final class BlobWriter implements ExtentReader {
     blob.prepareDeletion();
   }
 
+  /** See {@link BlobStore.WritableBlob#discard}. */
+  boolean discard() throws IOException {
+    return blob.discard();
+  }
+
   /**
    * Returns false after a failed fsync, whose repeat could succeed although the kernel has dropped
    * the bytes. A copy of them is safe, because reads verify checksums.

@@ -61,8 +61,9 @@ final class ClusterCheck {
     }
   }
 
-  private void requireOwnStore(ManagedBlobStore store) throws IOException {
-    if (!store.readRecentClusterMarker().acceptsCluster(loadIdentity())) {
+  private void requireOwnStore(
+      ManagedBlobStore store, ClusterMarker marker, ClusterIdentity cluster) throws IOException {
+    if (!marker.acceptsCluster(cluster)) {
       // The store may have been bound since either value was read.
       ClusterIdentity identity = fetchIdentity();
       store.readClusterMarker().requireCluster(identity);
@@ -73,7 +74,7 @@ final class ClusterCheck {
       implements BlobStore {
     @Override
     public WritableBlob createBlob(long fileId, ByteString key) throws IOException {
-      check.requireOwnStore(managed);
+      check.requireOwnStore(managed, managed.readRecentClusterMarker(), check.loadIdentity());
       return delegate.createBlob(fileId, key);
     }
 
@@ -91,8 +92,7 @@ final class ClusterCheck {
     public Deleter beginDeletion() throws IOException {
       Deleter deleter = delegate.beginDeletion();
       // A collector registers no writer, so no other reply tells it of a restore.
-      check.fetchIdentity();
-      check.requireOwnStore(managed);
+      check.requireOwnStore(managed, managed.readClusterMarker(), check.fetchIdentity());
       return deleter;
     }
 

@@ -25,6 +25,7 @@ public final class GarbageCollector {
   private final SpateClient client;
   private final BlobStore blobStore;
   private final Duration retention;
+  private final Duration leaseTimeout;
   private final ContentMaintenance maintenance;
   private final ParallelTasks requestTasks = new ParallelTasks("collector-request", THREAD_COUNT);
 
@@ -70,6 +71,7 @@ public final class GarbageCollector {
     this.client = client;
     this.blobStore = new ClusterCheck(client).guardStore(blobStore);
     this.retention = retention;
+    this.leaseTimeout = leaseTimeout;
     maintenance =
         new ContentMaintenance(client, blobStore, leaseTimeout, trashRetention, requestTasks);
   }
@@ -93,6 +95,7 @@ public final class GarbageCollector {
     requestTasks.runAll(
         Survey.shufflePartitions(pass.pins.survey().withGarbage()),
         partition -> collectQueue(partition, pass));
+    pass.deleter.deleteAbandonedUploads(leaseTimeout);
     return pass.deleter.takeDeletedCount();
   }
 

@@ -14,6 +14,7 @@ import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PageReference;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,7 +31,6 @@ import org.slf4j.LoggerFactory;
 final class GarbageDeleter {
   private static final Logger LOGGER = LoggerFactory.getLogger(GarbageDeleter.class);
   private static final int MAX_PAGE_KEYS_PER_REQUEST = 1000;
-  private static final int RECORDS_PER_TASK = 16;
 
   private final SpateClient client;
   private final BlobStore.Deleter blobs;
@@ -48,19 +48,27 @@ final class GarbageDeleter {
     return deletedCount.sumThenReset();
   }
 
+  /** See {@link BlobStore.Deleter#deleteAbandonedUploads}. */
+  void deleteAbandonedUploads(Duration maxAge) throws IOException {
+    blobs.deleteAbandonedUploads(maxAge);
+  }
+
   /** Returns for each of {@code records} whether it may be removed. */
   boolean[] deleteContents(List<Garbage> records, Predicate<Garbage> held) throws IOException {
     boolean[] collected = new boolean[records.size()];
+    int batchSize = blobs.getBatchSize();
     deletionTasks.runAll(
-        IntStream.iterate(0, start -> start < records.size(), start -> start + RECORDS_PER_TASK)
+        IntStream.iterate(0, start -> start < records.size(), start -> start + batchSize)
             .boxed()
             .toList(),
         start -> {
-          int end = Math.min(records.size(), start + RECORDS_PER_TASK);
+          int end = Math.min(records.size(), start + batchSize);
+          List<BlobName> names = new ArrayList<>();
           for (int offset = start; offset < end; offset++) {
             collected[offset] =
-                !held.test(records.get(offset)) && collectRecord(records.get(offset));
+                !held.test(records.get(offset)) && collectRecord(records.get(offset), names);
           }
+          deleteBlobs(names);
         });
     deletePages(
         IntStream.range(0, collected.length)
@@ -71,11 +79,12 @@ final class GarbageDeleter {
     return collected;
   }
 
-  /** Deletes all but {@code pages}. Returns false if an owned source could not be deleted. */
-  private boolean collectRecord(Garbage garbage) throws IOException {
-    for (ByteString key : garbage.getBlobKeysList()) {
-      deleteBlob(garbage.getFileId(), key);
-    }
+  /**
+   * Deletes all but {@code pages} and {@code blob_keys}, which it adds to {@code names}. Returns
+   * false if an owned source could not be deleted.
+   */
+  private boolean collectRecord(Garbage garbage, List<BlobName> names) throws IOException {
+    garbage.getBlobKeysList().forEach(key -> names.add(new BlobName(garbage.getFileId(), key)));
     boolean complete = true;
     for (ExternalSource source : garbage.getOwnedSourcesList()) {
       complete &= deleteSource(source);
@@ -111,9 +120,8 @@ final class GarbageDeleter {
         blobExtents.add(extent);
       }
     }
-    for (ByteString key : ExtentMap.collectKeys(blobExtents)) {
-      deleteBlob(fileId, key);
-    }
+    deleteBlobs(
+        ExtentMap.collectKeys(blobExtents).stream().map(key -> new BlobName(fileId, key)).toList());
     deletePages(List.copyOf(pages));
     if (complete) {
       deletePages(List.of(subtree));
@@ -121,8 +129,8 @@ final class GarbageDeleter {
     return complete;
   }
 
-  private void deleteBlob(long fileId, ByteString key) throws IOException {
-    deletedCount.add(blobs.deleteBlob(fileId, key) ? 1 : 0);
+  private void deleteBlobs(List<BlobName> names) throws IOException {
+    deletedCount.add(blobs.deleteBlobs(names));
   }
 
   private boolean deleteSource(ExternalSource source) throws IOException {

@@ -16,19 +16,20 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a collector's blocking tasks on a bounded number of threads, which end when idle. */
-final class ParallelTasks {
+/** Runs blocking tasks on a bounded number of threads, which end when idle. */
+public final class ParallelTasks {
   private final ThreadPoolExecutor executor;
 
-  interface Task<T> {
+  /** The work for one item. */
+  public interface Task<T> {
     void run(T item) throws IOException;
   }
 
-  ParallelTasks(String threadName, int threadCount) {
+  public ParallelTasks(String threadName, int threadCount) {
     executor = createExecutor(threadName, threadCount);
   }
 
-  static ThreadPoolExecutor createExecutor(String threadName, int threadCount) {
+  public static ThreadPoolExecutor createExecutor(String threadName, int threadCount) {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
             threadCount,
@@ -45,7 +46,7 @@ final class ParallelTasks {
    * Waits for {@code task} on all {@code items}, and then throws a failure, if there was one. After
    * an outage no further item starts, because each would wait for its own deadline.
    */
-  <T> void runAll(List<T> items, Task<T> task) throws IOException {
+  public <T> void runAll(List<T> items, Task<T> task) throws IOException {
     if (items.size() == 1) {
       task.run(items.get(0));
       return;

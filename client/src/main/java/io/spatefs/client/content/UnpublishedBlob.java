@@ -114,10 +114,16 @@ final class UnpublishedBlob implements ExtentReader {
   void delete() throws IOException {
     if (writer != null) {
       writer.close();
-      store.deleteBlob(fileId, key);
+      removeFromStore(writer);
     }
     if (owner != null) {
       owner.releaseKey(key);
+    }
+  }
+
+  private void removeFromStore(BlobWriter discarded) throws IOException {
+    if (!discarded.discard()) {
+      store.deleteBlob(fileId, key);
     }
   }
 
@@ -127,7 +133,7 @@ final class UnpublishedBlob implements ExtentReader {
       writer = new BlobWriter(store, fileId, key, ContentCalls.generateKey());
       if (owner == null) {
         writer.prepareDeletion();
-        store.deleteBlob(fileId, key);
+        removeFromStore(writer);
       }
     }
     if (buffer != null && writer.getLength() < buffer.position()) {

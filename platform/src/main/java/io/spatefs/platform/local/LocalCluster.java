@@ -195,6 +195,9 @@ public final class LocalCluster implements AutoCloseable {
     Map<Setting, String> overrides = options.getOverrides();
     Map<Setting, String> values =
         ClusterLayout.createLocalValues(options.getBasePort(), options.getZoneCount());
+    if (overrides.containsKey(Setting.CONTENT_URL)) {
+      values.remove(Setting.CONTENT_DIRECTORY);
+    }
     values.putAll(overrides);
     Settings settings = Settings.DEFAULTS.withAll(values).validate();
     ClusterLayout.validateNewZones(settings);
