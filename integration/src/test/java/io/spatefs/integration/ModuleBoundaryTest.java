@@ -115,7 +115,8 @@ class ModuleBoundaryTest {
                 .and(
                     DescribedPredicate.not(
                         HasName.Predicates.nameMatching(
-                            ".*\\.(Transaction(\\$ChildChange|\\$EncodedPage)?|Operation|WriteSet|Name|Page|CachedEntry|PeerClient|RemovalRules)"))))
+                            ".*\\.(Transaction|DirectoryReads.*|StoreReads|EntryLocks|PeerCalls|RemoteSteps|LoadHints|"
+                                + "Operation|WriteSet|Name|Page|CachedEntry|PeerClient|RemovalRules)"))))
         .check(CLASSES);
   }
 

@@ -201,10 +201,13 @@ final class DeduplicationTable {
   private static @Nullable ClientReply readOutcome(Registration registration) {
     // Release 0.1 stored outcomes under the key without a user.
     List<ReadResult> rows =
-        registration.transaction.readAllRows(
-            Stream.of(registration.id.encodeKey(), registration.id.encodeKeyPrefix())
-                .map(key -> Read.newBuilder().setTable(Table.OUTCOMES).setKey(key).build())
-                .toList());
+        registration
+            .transaction
+            .getStoreReads()
+            .readAllRows(
+                Stream.of(registration.id.encodeKey(), registration.id.encodeKeyPrefix())
+                    .map(key -> Read.newBuilder().setTable(Table.OUTCOMES).setKey(key).build())
+                    .toList());
     if (rows.getFirst().getValuesCount() > 0) {
       return Messages.parse(ClientReply.parser(), rows.getFirst().getValues(0));
     }

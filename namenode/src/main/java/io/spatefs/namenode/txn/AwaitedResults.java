@@ -1,10 +1,14 @@
 package io.spatefs.namenode.txn;
 
+import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.commit.CommitLog;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.resolve.RequestClass;
+import io.spatefs.namenode.wait.Suspension;
 import io.spatefs.namenode.wait.WaitList;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.Statuses;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Read;
@@ -18,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The calls and store reads of one transaction, whose results are kept from run to run. One that
  * was started under a lock is discarded with the lock.
  */
-final class AwaitedResults {
+final class AwaitedResults implements PeerCalls, StoreReads {
   private final TransactionServices services;
   private final OwnerTransaction transaction;
   private final Map<PartitionRequest, Result<PartitionReply>> calls = new HashMap<>();
@@ -49,13 +53,14 @@ final class AwaitedResults {
     this.transaction = transaction;
   }
 
-  boolean hasReply(PartitionRequest request) {
+  private boolean hasReply(PartitionRequest request) {
     Result<PartitionReply> result = calls.get(request);
     return result != null && result.value != null;
   }
 
   /** Sends all {@code requests} at once, and suspends until each has a final reply. */
-  List<PartitionReply> awaitReplies(List<PartitionRequest> requests) {
+  @Override
+  public List<PartitionReply> callAll(List<PartitionRequest> requests) {
     List<Result<PartitionReply>> results = requests.stream().map(this::startCall).toList();
     List<PartitionReply> replies = results.stream().map(this::awaitValue).toList();
     // A parallel call must find its own refusal, or it would be resent without a backoff.
@@ -71,8 +76,31 @@ final class AwaitedResults {
     return replies;
   }
 
+  @Override
+  public PartitionReply callWithoutLocks(PartitionRequest request) {
+    if (!hasReply(request)) {
+      transaction.releaseLocks();
+    }
+    return call(request);
+  }
+
+  @Override
+  public Suspension repeatCall(PartitionRequest request) {
+    transaction.releaseLocks();
+    discardCall(request);
+    return transaction.retryAfterConflict();
+  }
+
+  @Override
+  public @Nullable PartitionReply callIfContended(PartitionRequest request) {
+    return !transaction.holdsLocks() && transaction.isUnchangedSinceLockWait()
+        ? call(request)
+        : null;
+  }
+
   /** Sends all {@code requested} reads at once, and suspends until each has returned. */
-  List<ReadResult> awaitRows(List<Read> requested) {
+  @Override
+  public List<ReadResult> readAllRows(List<Read> requested) {
     OwnedPartition partition = transaction.getPartition();
     List<Result<ReadResult>> results =
         requested.stream().map(read -> startRead(partition, read)).toList();
@@ -83,6 +111,20 @@ final class AwaitedResults {
       throw transaction.backOff();
     }
     return rows;
+  }
+
+  @Override
+  public ReadResult readRows(Read.Builder read) {
+    return readAllRows(List.of(read.build())).getFirst();
+  }
+
+  @Override
+  public ReadResult scanEntries(EntryRow directory, Name start, Read.Builder filter) {
+    services.resolver().requireListable(transaction, directory, start);
+    return readRows(
+        filter
+            .setKey(RecordKeys.encodeEntryKey(directory.getId(), start.bytes()))
+            .setEndKey(RecordKeys.encodeEntryKey(directory.getId(), Name.MAX.bytes())));
   }
 
   void discardCall(PartitionRequest request) {

@@ -61,7 +61,7 @@ final class FragmentListing {
     }
   }
 
-  Transaction.EncodedPage readEncodedPage(
+  DirectoryReads.EncodedPage readEncodedPage(
       EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
     SharedPage page = permit == null ? null : permit.findSharedPage();
     EntryRow pageDirectory = directory;
@@ -82,7 +82,7 @@ final class FragmentListing {
       requested.sharePage(page);
     }
     transaction.getReadSet().requireDurable(page.requiredSequence());
-    return new Transaction.EncodedPage(pageDirectory, page.encoded());
+    return new DirectoryReads.EncodedPage(pageDirectory, page.encoded());
   }
 
   private Candidate readFragments(
@@ -93,7 +93,7 @@ final class FragmentListing {
     }
     List<PartitionRequest> reads = createReads(directory, start, limit);
     if (candidate == null) {
-      List<PartitionReply> replies = transaction.callAll(reads);
+      List<PartitionReply> replies = transaction.getCalls().callAll(reads);
       Page page = mergePages(replies, limit);
       List<CachedEntry> pathVersions = transaction.getReadSet().copyVersions();
       candidate =
@@ -113,7 +113,7 @@ final class FragmentListing {
                               .build())
                   .toList());
     }
-    if (transaction.callAll(candidate.validations).stream()
+    if (transaction.getCalls().callAll(candidate.validations).stream()
             .allMatch(reply -> reply.getStatus() == Status.OK)
         && !candidate.page.encoded().isEmpty()) {
       return candidate;

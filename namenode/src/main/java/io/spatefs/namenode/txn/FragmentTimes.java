@@ -2,7 +2,7 @@ package io.spatefs.namenode.txn;
 
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.peer.PeerClient;
-import io.spatefs.namenode.txn.Transaction.ChildChange;
+import io.spatefs.namenode.txn.DirectoryReads.ChildChange;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.runtime.EventLoop;

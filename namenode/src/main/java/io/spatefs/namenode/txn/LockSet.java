@@ -14,6 +14,7 @@ import io.spatefs.namenode.wait.Suspension;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.wire.EntryRow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +22,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The entry locks of one transaction. Taking one also invalidates the entry's copies (C1). */
-final class LockSet {
+final class LockSet implements EntryLocks {
   private final OwnerTransaction holder;
   private final OwnedPartition partition;
   private final List<EntryKey> keys = new ArrayList<>();
@@ -42,6 +43,21 @@ final class LockSet {
   LockSet(OwnerTransaction holder, OwnedPartition partition) {
     this.holder = holder;
     this.partition = partition;
+  }
+
+  @Override
+  public void lockEntry(EntryRow directory, Name name) {
+    lock(new EntryKey(directory.getId(), name), Lock.Mode.WRITE);
+  }
+
+  @Override
+  public void lockSubtree(EntryRow directory, Name name) {
+    lock(new EntryKey(directory.getId(), name), Lock.Mode.BARRIER);
+  }
+
+  @Override
+  public void beginSubtreeLock(EntryRow directory, Name name) {
+    beginLock(new EntryKey(directory.getId(), name), Lock.Mode.BARRIER);
   }
 
   boolean isEmpty() {

@@ -98,7 +98,7 @@ final class SubtreePermission {
   }
 
   private void requireRefuted(Proof awaited, RemovalRules rules) {
-    PartitionReply reply = transaction.call(awaited.request);
+    PartitionReply reply = transaction.getCalls().call(awaited.request);
     transaction.getResults().discardCall(awaited.request);
     proof = null;
     EntryRow directory =

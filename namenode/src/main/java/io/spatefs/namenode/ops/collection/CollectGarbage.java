@@ -91,11 +91,13 @@ public final class CollectGarbage extends ClientOperation {
     }
     long requestedEndIndex = request.getCollectGarbage().getCollectedEndIndex();
     ReadResult rows =
-        transaction.readRows(
-            Read.newBuilder()
-                .setKey(RecordKeys.encodeGarbageKey(Math.max(0, requestedEndIndex - PAGE_SIZE)))
-                .setEndKey(RecordKeys.encodeGarbageKey(requestedEndIndex))
-                .setLimit(PAGE_SIZE));
+        transaction
+            .getStoreReads()
+            .readRows(
+                Read.newBuilder()
+                    .setKey(RecordKeys.encodeGarbageKey(Math.max(0, requestedEndIndex - PAGE_SIZE)))
+                    .setEndKey(RecordKeys.encodeGarbageKey(requestedEndIndex))
+                    .setLimit(PAGE_SIZE));
     return IntStream.range(0, rows.getKeysCount())
         .filter(row -> keys.contains(rows.getKeys(row)))
         .mapToObj(row -> Messages.parse(Garbage.parser(), rows.getValues(row)))
@@ -109,6 +111,7 @@ public final class CollectGarbage extends ClientOperation {
     long byteCount = 0;
     for (ByteString value :
         transaction
+            .getStoreReads()
             .readRows(
                 Read.newBuilder()
                     .setKey(RecordKeys.encodeGarbageKey(startIndex))

@@ -48,10 +48,12 @@ public final class ListContentRecords extends ClientOperation {
   public ClientReply.Builder run(Transaction transaction) {
     ByteString startKey = request.getListContentRecords().getStartKey();
     ReadResult rows =
-        transaction.readRows(
-            ScanPages.limitScan(Read.newBuilder(), PAGE_SIZE)
-                .setKey(startKey.isEmpty() ? START_KEY : startKey)
-                .setEndKey(END_KEY));
+        transaction
+            .getStoreReads()
+            .readRows(
+                ScanPages.limitScan(Read.newBuilder(), PAGE_SIZE)
+                    .setKey(startKey.isEmpty() ? START_KEY : startKey)
+                    .setEndKey(END_KEY));
     ListContentRecordsRequest limits = request.getListContentRecords();
     long expiredMicros =
         Math.min(

@@ -44,8 +44,12 @@ public final class ListUnchecksummedFiles extends ClientOperation {
   @Override
   public ClientReply.Builder run(Transaction transaction) {
     ReadResult rows =
-        transaction.readRows(
-            ScanPages.limitScan(Read.newBuilder(), PAGE_SIZE).setKey(startKey).setEndKey(END_KEY));
+        transaction
+            .getStoreReads()
+            .readRows(
+                ScanPages.limitScan(Read.newBuilder(), PAGE_SIZE)
+                    .setKey(startKey)
+                    .setEndKey(END_KEY));
     ContentReply.Builder reply =
         ContentReply.newBuilder().setPartitionCount(transaction.getPartitionCount());
     for (int index = 0; index < rows.getKeysCount(); index++) {

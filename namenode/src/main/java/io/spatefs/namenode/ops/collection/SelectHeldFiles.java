@@ -54,10 +54,12 @@ public final class SelectHeldFiles extends ClientOperation {
       return reply;
     }
     ReadResult rows =
-        transaction.readRows(
-            ScanPages.limitScan(Read.newBuilder(), MAX_ROW_COUNT)
-                .setKey(CollectionHoldKeys.OBSERVATIONS_KEY)
-                .setEndKey(CollectionHoldKeys.END_KEY));
+        transaction
+            .getStoreReads()
+            .readRows(
+                ScanPages.limitScan(Read.newBuilder(), MAX_ROW_COUNT)
+                    .setKey(CollectionHoldKeys.OBSERVATIONS_KEY)
+                    .setEndKey(CollectionHoldKeys.END_KEY));
     List<CollectionHoldRow> holds = expireHolds(transaction, rows);
     // A hold that was not read may cover any file.
     boolean truncated = ScanPages.hasMore(rows, MAX_ROW_COUNT);

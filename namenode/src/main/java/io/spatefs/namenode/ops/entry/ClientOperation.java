@@ -246,6 +246,6 @@ public abstract class ClientOperation implements Operation<ClientReply.Builder> 
       }
       throw new OperationException(redirect);
     }
-    transaction.recordLoad(directory, path, depth);
+    transaction.getHints().recordLoad(directory, path, depth);
   }
 }

@@ -60,8 +60,12 @@ public final class Contents {
         .getPages()
         .getCreatedPages()
         .forEach(
-            (key, page) ->
-                transaction.putImmutableRow(RecordKeys.encodePageKey(key), page.toByteString()));
+            (key, page) -> {
+              ByteString rowKey = RecordKeys.encodePageKey(key);
+              ByteString row = page.toByteString();
+              writes.writeRow(rowKey, row);
+              transaction.getImmutableRowCache().put(rowKey, row);
+            });
     addGarbage(writes, change.buildGarbage());
     EntryRow.Builder file = change.getFile();
     if (ContentChange.hasOnlyPinKey(file.getContent())) {

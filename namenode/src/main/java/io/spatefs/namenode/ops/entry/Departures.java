@@ -67,6 +67,7 @@ public final class Departures {
         endMicros >= startMicros && reply.getRow().isEmpty();
         endMicros -= INTERVAL_MICROS) {
       transaction
+          .getStoreReads()
           .readRows(
               Read.newBuilder()
                   .setTable(Table.OUTCOMES)

@@ -41,7 +41,8 @@ public final class DirectoryChecks {
     List<PartitionRequest> requests = new ArrayList<>();
     addConfirmations(transaction, source, destination, requests);
     addConfirmations(transaction, destination, source, requests);
-    if (transaction.callAll(requests).stream().anyMatch(reply -> reply.getStatus() != Status.OK)) {
+    if (transaction.getCalls().callAll(requests).stream()
+        .anyMatch(reply -> reply.getStatus() != Status.OK)) {
       throw new OperationException(Status.UNAVAILABLE, "an ancestor was just moved or removed");
     }
   }
@@ -76,13 +77,14 @@ public final class DirectoryChecks {
     // Concurrent removals would otherwise fail one at a time. This inspection may only refuse, and
     // its limit keeps the one under the lock from reusing its reply.
     PartitionReply unlocked =
-        transaction.callIfContended(
-            createInspection(Fragments.listFragments(directory).getLast(), 2));
+        transaction
+            .getCalls()
+            .callIfContended(createInspection(Fragments.listFragments(directory).getLast(), 2));
     if (unlocked != null && unlocked.getEntryCount() > 0) {
       throw new OperationException(Status.NOT_EMPTY);
     }
     // An addition through a copy that outlives the inspection needs a confirmation (L8).
-    transaction.beginSubtreeLock(location.directory(), location.name());
+    transaction.getLocks().beginSubtreeLock(location.directory(), location.name());
     if (inspect(transaction, directory, 1).stream()
         .anyMatch(summary -> summary.getEntryCount() > 0)) {
       throw new OperationException(Status.NOT_EMPTY);
@@ -92,7 +94,7 @@ public final class DirectoryChecks {
   /** Returns whether one page proves that {@code directory} may have {@code owner_removable}. */
   public static boolean hasOnlyRemovableChildren(
       Transaction transaction, EntryLocation location, EntryRow directory) {
-    transaction.lockSubtree(location.directory(), location.name());
+    transaction.getLocks().lockSubtree(location.directory(), location.name());
     return inspect(transaction, directory, Page.MAX_ENTRY_COUNT).stream()
         .allMatch(summary -> areRemovable(directory, summary.getPage()));
   }
@@ -109,10 +111,12 @@ public final class DirectoryChecks {
   /** Returns a summary for each fragment of {@code directory}. */
   private static List<PartitionReply> inspect(
       Transaction transaction, EntryRow directory, int limit) {
-    return transaction.callAll(
-        Fragments.listFragments(directory).stream()
-            .map(fragment -> createInspection(fragment, limit))
-            .toList());
+    return transaction
+        .getCalls()
+        .callAll(
+            Fragments.listFragments(directory).stream()
+                .map(fragment -> createInspection(fragment, limit))
+                .toList());
   }
 
   private static PartitionRequest createInspection(EntryRow fragment, int limit) {

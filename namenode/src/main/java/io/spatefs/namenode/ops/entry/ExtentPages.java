@@ -37,7 +37,8 @@ public final class ExtentPages {
 
   /** Returns the row with {@code key} in the transaction's partition, as a peer's reply. */
   public static PartitionReply.Builder readRow(Transaction transaction, ByteString key) {
-    List<ByteString> values = transaction.readRows(Read.newBuilder().setKey(key)).getValuesList();
+    List<ByteString> values =
+        transaction.getStoreReads().readRows(Read.newBuilder().setKey(key)).getValuesList();
     if (values.isEmpty()) {
       throw new OperationException(Status.NOT_FOUND, "the page of extents has been collected");
     }
@@ -57,14 +58,14 @@ public final class ExtentPages {
     List<PartitionRequest> requests = new ArrayList<>();
     for (PageReference reference : references) {
       ByteString key = RecordKeys.encodePageKey(reference.getKey());
-      if (values.computeIfAbsent(key, transaction::findImmutableRow) == null) {
+      if (values.computeIfAbsent(key, transaction.getImmutableRowCache()::get) == null) {
         requests.add(createReadRequest(reference));
       }
     }
     if (!requests.isEmpty()) {
       // Without the lock, other writers could replace the pages faster than this one reads them.
-      transaction.lockEntry(location.directory(), location.name());
-      List<PartitionReply> replies = transaction.callAll(requests);
+      transaction.getLocks().lockEntry(location.directory(), location.name());
+      List<PartitionReply> replies = transaction.getCalls().callAll(requests);
       for (int index = 0; index < requests.size(); index++) {
         PartitionReply reply = replies.get(index);
         Arguments.require(

@@ -59,7 +59,7 @@ public final class Inodes {
   /** Lets the error of a step count although the inode of {@code link} keeps changing. */
   public static void ignoreChanges(Transaction transaction, EntryRow link) {
     EntryLocation inode = locateInode(link);
-    transaction.ignoreVersion(transaction.lookUp(inode.directory(), inode.name()));
+    transaction.getSteps().ignoreVersion(transaction.lookUp(inode.directory(), inode.name()));
   }
 
   /**
@@ -68,8 +68,8 @@ public final class Inodes {
    */
   public static void lockAfterDiscardedError(Transaction transaction, EntryRow link) {
     EntryLocation inode = locateInode(link);
-    if (inode.isLocal(transaction) && transaction.hasDiscardedStepError()) {
-      transaction.lockEntry(inode.directory(), inode.name());
+    if (inode.isLocal(transaction) && transaction.getSteps().hasDiscardedStepError()) {
+      transaction.getLocks().lockEntry(inode.directory(), inode.name());
     }
   }
 

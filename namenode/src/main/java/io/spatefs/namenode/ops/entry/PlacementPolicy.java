@@ -39,12 +39,13 @@ public final class PlacementPolicy {
       budget = GROUP_BUDGET;
     } else if (parent.getPlacement().getCreatorHash() == creatorHash
         && !request.getMkdir().getStartGroup()) {
-      int shift = Math.min(transaction.getAddedSubdirectoryCount(parent) + 1, Integer.SIZE - 1);
+      int shift =
+          Math.min(transaction.getHints().getAddedSubdirectoryCount(parent) + 1, Integer.SIZE - 1);
       budget = parent.getPlacement().getBudget() >> shift;
     }
     Placement.Builder placement = Placement.newBuilder().setCreatorHash(creatorHash);
     // Setting the flag at the first link would take a commit and an invalidation in each partition.
-    if (transaction.expectsLinks(parent)
+    if (transaction.getHints().expectsLinks(parent)
         || (budget > 0 && parent.getPlacement().getExpectsLinks())) {
       entry.setMayHaveLinks(true);
       placement.setExpectsLinks(true);
@@ -54,7 +55,7 @@ public final class PlacementPolicy {
           .setChildPartition(transaction.getPartitionIndex())
           .setPlacement(placement.setBudget(budget).setInherited(true));
     } else {
-      transaction.recordGroup(parent);
+      transaction.getHints().recordGroup(parent);
       entry
           .setChildPartition(hashDirectory(transaction, path, entry))
           .setPlacement(placement.setBudget(GROUP_BUDGET));

@@ -37,7 +37,7 @@ public final class Steps {
     int partition = step.getDirectory().getChildPartition();
     return partition == transaction.getPartitionIndex()
         ? createOperation(step).run(transaction)
-        : transaction.prepareStep(partition, step);
+        : transaction.getSteps().prepareStep(partition, step);
   }
 
   public static Operation<PartitionReply.Builder> createOperation(Step step) {

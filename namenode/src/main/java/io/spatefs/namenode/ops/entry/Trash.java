@@ -44,7 +44,10 @@ public final class Trash {
       Transaction transaction, EntryLocation location, EntryRow entry, Deletion deletion) {
     Deletion own = Objects.requireNonNull(Deletions.applyOwnRetention(deletion, entry));
     TrashRow.Builder row = TrashRow.newBuilder().setDeletion(own);
-    transaction.findChildChangeMicros(location.directory()).ifPresent(row::setPreviousChangeMicros);
+    transaction
+        .getDirectoryReads()
+        .findChildChangeMicros(location.directory())
+        .ifPresent(row::setPreviousChangeMicros);
     addRow(transaction, location, row, entry, own.getRetentionSeconds());
   }
 
@@ -100,17 +103,20 @@ public final class Trash {
   /** The row of an inode has the lock of that inode, which a step's intent can hold. */
   public static void lockRow(Transaction transaction, ByteString key) {
     if (RecordKeys.decodeDirectoryId(key) == HardLinks.INODE_DIRECTORY_ID) {
-      transaction.lockEntry(
-          HardLinks.getInodeDirectory(transaction.getPartitionIndex()),
-          Name.decode(RecordKeys.decodeTrashName(key)));
+      transaction
+          .getLocks()
+          .lockEntry(
+              HardLinks.getInodeDirectory(transaction.getPartitionIndex()),
+              Name.decode(RecordKeys.decodeTrashName(key)));
     } else {
-      transaction.lockEntry(LOCK_DIRECTORY, Name.decode(key));
+      transaction.getLocks().lockEntry(LOCK_DIRECTORY, Name.decode(key));
     }
   }
 
   /** The result is current only if the row is locked. */
   public static @Nullable StoredRow findRow(Transaction transaction, ByteString key) {
-    List<ByteString> values = transaction.readRows(Read.newBuilder().setKey(key)).getValuesList();
+    List<ByteString> values =
+        transaction.getStoreReads().readRows(Read.newBuilder().setKey(key)).getValuesList();
     return values.isEmpty() ? null : decodeRow(key, values.getFirst());
   }
 
@@ -146,17 +152,22 @@ public final class Trash {
             .setId(directoryId)
             .setChildPartition(transaction.getPartitionIndex())
             .build();
-    return transaction.scanEntries(fragment, Name.MIN, Read.newBuilder().setLimit(1)).getKeysCount()
+    return transaction
+            .getStoreReads()
+            .scanEntries(fragment, Name.MIN, Read.newBuilder().setLimit(1))
+            .getKeysCount()
         > 0;
   }
 
   /** Reads up to {@code limit} rows with {@code prefix}, from {@code startKey} on. */
   public static ReadResult scanRows(
       Transaction transaction, ByteString prefix, ByteString startKey, int limit) {
-    return transaction.readRows(
-        ScanPages.limitScan(Read.newBuilder(), limit)
-            .setKey(startKey)
-            .setEndKey(prefix.concat(MAX_SUFFIX)));
+    return transaction
+        .getStoreReads()
+        .readRows(
+            ScanPages.limitScan(Read.newBuilder(), limit)
+                .setKey(startKey)
+                .setEndKey(prefix.concat(MAX_SUFFIX)));
   }
 
   public static StoredRow decodeRow(ByteString key, ByteString value) {

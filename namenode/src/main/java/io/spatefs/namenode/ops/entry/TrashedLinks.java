@@ -66,7 +66,7 @@ public final class TrashedLinks {
     EntryRow live = location.findEntry(transaction);
     Trash.StoredRow trashed = null;
     if (live == null) {
-      transaction.lockEntry(location.directory(), location.name());
+      transaction.getLocks().lockEntry(location.directory(), location.name());
       trashed = findInodeRow(transaction, location);
     }
     WriteSet writes = transaction.getWrites();

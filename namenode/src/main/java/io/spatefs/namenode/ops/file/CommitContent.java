@@ -98,7 +98,7 @@ public final class CommitContent extends ClientOperation {
 
   private ClientReply.Builder publishEdit(Transaction transaction, EntryRow file, int writerIndex) {
     // Waiting first saves computing a change that the next run would compute again.
-    transaction.lockEntry(location.directory(), location.name());
+    transaction.getLocks().lockEntry(location.directory(), location.name());
     if (content.getClose()
         && !content.hasEdit()
         && Contents.deleteIfTemporary(
@@ -152,7 +152,7 @@ public final class CommitContent extends ClientOperation {
       reply.setTimesApplied(true);
     }
     ByteString encoded = Contents.putChange(transaction, location, file, change);
-    transaction.recordLoad(location.directory(), path, path.getParent().getDepth());
+    transaction.getHints().recordLoad(location.directory(), path, path.getParent().getDepth());
     publishedKeys.stream().findFirst().ifPresent(reply::setPublishedKey);
     return createReply(encoded).setContent(reply);
   }
@@ -217,7 +217,7 @@ public final class CommitContent extends ClientOperation {
   /** Keeps the record, because the reply may be lost. {@code entry} lacks the writer. */
   private ContentReply readForwardingRecord(Transaction transaction, EntryRow entry) {
     // The lock stops the file from returning and leaving again, which would replace the record.
-    transaction.lockEntry(location.directory(), location.name());
+    transaction.getLocks().lockEntry(location.directory(), location.name());
     ContentWriter writer = content.getWriter();
     long nowMicros = transaction.getTimeMicros();
     long knownMicros = writer.getExpiryMicros();
@@ -230,6 +230,7 @@ public final class CommitContent extends ClientOperation {
               writer.toBuilder().setExpiryMicros(expiryMicros).build(), request.getLocator());
       for (ByteString value :
           transaction
+              .getStoreReads()
               .readRows(Read.newBuilder().setKey(key).setTable(Table.OUTCOMES))
               .getValuesList()) {
         ContentReply forwarding = Messages.parse(ClientReply.parser(), value).getContent();

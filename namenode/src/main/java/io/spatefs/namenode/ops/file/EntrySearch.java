@@ -175,11 +175,14 @@ final class EntrySearch {
 
   private PartitionReply queryDeparture(int partition, long id) {
     PartitionReply reply =
-        transaction.call(
-            PartitionRequest.newBuilder()
-                .setPartition(partition)
-                .setQueryDeparture(DepartureQuery.newBuilder().setId(id).setSequence(++queryCount))
-                .build());
+        transaction
+            .getCalls()
+            .call(
+                PartitionRequest.newBuilder()
+                    .setPartition(partition)
+                    .setQueryDeparture(
+                        DepartureQuery.newBuilder().setId(id).setSequence(++queryCount))
+                    .build());
     if (reply.getStatus() != Status.OK) {
       throw new OperationException(
           Status.UNAVAILABLE,

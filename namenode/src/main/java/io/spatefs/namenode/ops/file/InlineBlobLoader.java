@@ -34,11 +34,13 @@ final class InlineBlobLoader {
               .map(ExtentPages::createReadRequest)
               .toList();
     }
-    List<PartitionReply> replies = requests.isEmpty() ? List.of() : transaction.callAll(requests);
+    List<PartitionReply> replies =
+        requests.isEmpty() ? List.of() : transaction.getCalls().callAll(requests);
     for (int index = 0; index < replies.size(); index++) {
       if (replies.get(index).getStatus() == Status.OK) {
-        transaction.cacheImmutableRow(
-            requests.get(index).getReadRow(), replies.get(index).getRow());
+        transaction
+            .getImmutableRowCache()
+            .put(requests.get(index).getReadRow(), replies.get(index).getRow());
       }
     }
     for (Extent.Builder extent : content.getExtentsBuilderList()) {
@@ -50,6 +52,6 @@ final class InlineBlobLoader {
   }
 
   private static @Nullable ByteString findRow(Transaction transaction, PageReference page) {
-    return transaction.findImmutableRow(RecordKeys.encodePageKey(page.getKey()));
+    return transaction.getImmutableRowCache().get(RecordKeys.encodePageKey(page.getKey()));
   }
 }

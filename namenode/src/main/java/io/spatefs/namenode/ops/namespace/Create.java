@@ -140,10 +140,10 @@ public final class Create extends UnlinkingOperation {
     EntryRow.Builder entry = createAttributes(transaction, parent, 0);
     if (type == EntryType.DIRECTORY) {
       PlacementPolicy.placeDirectory(transaction, parent, path, request, entry);
-      transaction.recordPath(parent, path.getParent());
+      transaction.getHints().recordPath(parent, path.getParent());
       // A caller that asks for a handle, as a mount does, continues in the new directory.
       if (request.getWithHandle() && !entry.getPlacement().getInherited()) {
-        transaction.prefetchPath(entry.build(), path);
+        transaction.getHints().prefetchPath(entry.build(), path);
       }
     }
     SubtreeGuard.prepareCreation(transaction, path, parent, entry);

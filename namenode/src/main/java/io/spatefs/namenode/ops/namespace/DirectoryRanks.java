@@ -61,16 +61,16 @@ public final class DirectoryRanks {
       return;
     }
     // Wound-wait on this lock decides between two moves that would reduce each other's rank.
-    transaction.awaitStepCapacity(target.directory().getChildPartition());
-    transaction.lockEntry(source.directory(), source.name());
+    transaction.getSteps().awaitStepCapacity(target.directory().getChildPartition());
+    transaction.getLocks().lockEntry(source.directory(), source.name());
     PartitionRequest request =
         PeerClient.createRequest(reductions.getFirst().location.toLocator())
             .setReduceRanks(
                 RankReduction.newBuilder().setPath(path.encode()).setMovedRank(movedRank))
             .build();
-    transaction.call(request);
+    transaction.getCalls().call(request);
     // The same reduction is still due, so the path changed meanwhile.
-    throw transaction.repeatCall(request);
+    throw transaction.getCalls().repeatCall(request);
   }
 
   /** Stops at the first entry of another partition: a rank may not fall below its parent's. */

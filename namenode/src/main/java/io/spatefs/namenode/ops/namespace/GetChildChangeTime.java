@@ -1,6 +1,7 @@
 package io.spatefs.namenode.ops.namespace;
 
 import io.spatefs.namenode.ops.entry.ClientOperation;
+import io.spatefs.namenode.txn.DirectoryReads;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.runtime.Principal;
@@ -16,8 +17,10 @@ public final class GetChildChangeTime extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    Transaction.ChildChange change =
-        transaction.readChildChange(selectRequestedPart(resolveDirectory(transaction)));
+    DirectoryReads.ChildChange change =
+        transaction
+            .getDirectoryReads()
+            .readChildChange(selectRequestedPart(resolveDirectory(transaction)));
     EntryRow directory = change.directory();
     return createReply(
             directory.toBuilder().clearBaseFilter().clearFragment().build().toByteString())

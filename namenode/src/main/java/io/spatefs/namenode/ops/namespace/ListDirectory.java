@@ -7,6 +7,7 @@ import io.spatefs.namenode.ops.entry.Arguments;
 import io.spatefs.namenode.ops.entry.ClientOperation;
 import io.spatefs.namenode.ops.entry.Inodes;
 import io.spatefs.namenode.ops.entry.Permissions;
+import io.spatefs.namenode.txn.DirectoryReads;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.HardLinks;
@@ -47,9 +48,14 @@ public final class ListDirectory extends ClientOperation {
   public ClientReply.Builder run(Transaction transaction) {
     EntryRow directory = resolveDirectory(transaction);
     Permissions.requireAccess(principal, directory, Permissions.READ);
-    Transaction.EncodedPage encoded =
-        transaction.readEncodedPage(
-            selectRequestedPart(directory), start, limit, page -> encodePage(transaction, page));
+    DirectoryReads.EncodedPage encoded =
+        transaction
+            .getDirectoryReads()
+            .readEncodedPage(
+                selectRequestedPart(directory),
+                start,
+                limit,
+                page -> encodePage(transaction, page));
     return ClientReply.newBuilder()
         .setStatus(Status.OK)
         .setPage(
@@ -62,7 +68,7 @@ public final class ListDirectory extends ClientOperation {
     Page page = read.limitMatches(EntryRows::isDirectory, Page.MAX_ENTRY_COUNT);
     if (page.hasLinks()) {
       // Inodes that keep changing may never all have copies at once.
-      int linkPageLimit = transaction.getLinkPageLimit();
+      int linkPageLimit = transaction.getDirectoryReads().getLinkPageLimit();
       page =
           linkPageLimit < Page.MAX_ENTRY_COUNT
               ? page.limitEntries(linkPageLimit)

@@ -65,10 +65,10 @@ public final class MakeDirectories extends ClientOperation {
     SubtreeGuard.prepareCreation(transaction, firstPath, parent, first);
 
     EntryRow entry = first.build();
-    transaction.recordPath(parent, firstPath.getParent());
+    transaction.getHints().recordPath(parent, firstPath.getParent());
     if (!first.getPlacement().getInherited()) {
       // The next request runs there. Its fetches then overlap with this commit.
-      transaction.prefetchPath(entry, firstPath);
+      transaction.getHints().prefetchPath(entry, firstPath);
     }
     for (int depth = firstDepth; ; depth++) {
       if (depth <= 2) {

@@ -121,8 +121,8 @@ public final class Rename extends UnlinkingOperation {
     }
     try {
       if (reparentsDirectory && !DirectoryRanks.isRanked(entry)) {
-        transaction.awaitStepCapacity(target.directory().getChildPartition());
-        transaction.lockEntry(source.directory(), source.name());
+        transaction.getSteps().awaitStepCapacity(target.directory().getChildPartition());
+        transaction.getLocks().lockEntry(source.directory(), source.name());
         transaction.<Runnable>forEachInParallel(
             List.of(
                 () -> DirectoryChecks.confirmMove(transaction, path, destination),

@@ -28,10 +28,11 @@ public record SplitDirectory(PartitionRequest request)
     }
     // An addition after the seal needs a confirmation, which waits for this lock. As a barrier it
     // also stops new grants in the directory to client caches (M4).
-    transaction.lockSubtree(location.directory(), location.name());
+    transaction.getLocks().lockSubtree(location.directory(), location.name());
     PartitionReply seal =
-        transaction.call(
-            PeerClient.createRequest(directory, Name.MIN).setSealDirectory(true).build());
+        transaction
+            .getCalls()
+            .call(PeerClient.createRequest(directory, Name.MIN).setSealDirectory(true).build());
     if (seal.getStatus() != Status.OK) {
       throw new OperationException(seal.getStatus());
     }

@@ -40,7 +40,9 @@ abstract class UnlinkingOperation extends ClientOperation {
         try {
           Permissions.requireAccess(principal, location.directory(), Permissions.WRITE);
           ClientReply.Builder reply = runAtInode(transaction, location);
-          transaction.recordLoad(location.directory(), path, Math.max(0, path.getDepth() - 1));
+          transaction
+              .getHints()
+              .recordLoad(location.directory(), path, Math.max(0, path.getDepth() - 1));
           return reply;
         } catch (OperationException e) {
           if (Statuses.isRetryable(e.getStatus())) {

@@ -90,7 +90,7 @@ public final class InlineReclamation {
         || remainingCount <= 0) {
       return null;
     }
-    Page children = transaction.findReclaimableChildren(entry, remainingCount);
+    Page children = transaction.getDirectoryReads().findReclaimableChildren(entry, remainingCount);
     // A link's inode may be elsewhere, or have copies to invalidate.
     return children == null
             || removedBytes + children.computeByteCount() > MAX_REMOVED_BYTES

@@ -44,7 +44,9 @@ public record InspectDirectory(PartitionRequest request)
         start.equals(Name.MIN)
             ? summarizePage(
                 transaction,
-                transaction.readPage(request.getDirectory(), start, request.getLimit()),
+                transaction
+                    .getDirectoryReads()
+                    .readPage(request.getDirectory(), start, request.getLimit()),
                 request.getRequiredOwner())
             : scanStore(transaction, start);
     if (request.getFencedEpoch() != transaction.getEpoch()) {
@@ -56,13 +58,16 @@ public record InspectDirectory(PartitionRequest request)
 
   private PartitionReply.Builder scanStore(Transaction transaction, Name start) {
     ReadResult rows =
-        transaction.scanEntries(
-            request.getDirectory(),
-            start,
-            ScanPages.limitScan(Read.newBuilder(), request.getLimit())
-                .setValuePattern(DIRECTORY_PATTERN)
-                // Under the sticky bit the owner of every file matters.
-                .setMaxSkippedCount(request.getRequiredOwner().isEmpty() ? MAX_SKIPPED_COUNT : 0));
+        transaction
+            .getStoreReads()
+            .scanEntries(
+                request.getDirectory(),
+                start,
+                ScanPages.limitScan(Read.newBuilder(), request.getLimit())
+                    .setValuePattern(DIRECTORY_PATTERN)
+                    // Under the sticky bit the owner of every file matters.
+                    .setMaxSkippedCount(
+                        request.getRequiredOwner().isEmpty() ? MAX_SKIPPED_COUNT : 0));
     List<Name> names =
         Lists.transform(rows.getKeysList(), key -> new Name(RecordKeys.decodeName(key)));
     Name end =

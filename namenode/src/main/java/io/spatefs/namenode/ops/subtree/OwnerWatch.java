@@ -56,8 +56,8 @@ public final class OwnerWatch {
             .setWatchInodeOwners(watched)
             .setHoldMillis((int) hold.toMillis())
             .build();
-    transaction.callWithoutLocks(request);
+    transaction.getCalls().callWithoutLocks(request);
     // Another operation has reverted the change.
-    throw transaction.repeatCall(request);
+    throw transaction.getCalls().repeatCall(request);
   }
 }

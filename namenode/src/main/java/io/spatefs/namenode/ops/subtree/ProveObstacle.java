@@ -35,10 +35,12 @@ public record ProveObstacle(PartitionRequest request) implements Operation<Parti
       throw new OperationException(Status.NOT_FOUND);
     }
     Page page =
-        transaction.readPage(
-            Fragments.getFragment(directory, transaction.getPartitionIndex()),
-            Name.decode(request.getName()),
-            Page.MAX_ENTRY_COUNT);
+        transaction
+            .getDirectoryReads()
+            .readPage(
+                Fragments.getFragment(directory, transaction.getPartitionIndex()),
+                Name.decode(request.getName()),
+                Page.MAX_ENTRY_COUNT);
     return InspectDirectory.summarizePage(transaction, page, request.getRequiredOwner())
         .clearPage()
         .setAttributes(directory.toByteString());

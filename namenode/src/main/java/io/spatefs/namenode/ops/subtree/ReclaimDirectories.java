@@ -45,7 +45,9 @@ public record ReclaimDirectories(
     int pageLimit = Math.max(MIN_PAGE_LIMIT, MAX_ENTRY_COUNT / directories.size());
     List<Page> pages = new ArrayList<>();
     transaction.forEachInParallel(
-        directories, directory -> pages.add(transaction.readPage(directory, Name.MIN, pageLimit)));
+        directories,
+        directory ->
+            pages.add(transaction.getDirectoryReads().readPage(directory, Name.MIN, pageLimit)));
     // The rows in the trash record the directory's time.
     transaction.forEachInParallel(
         IntStream.range(0, pages.size())
@@ -53,7 +55,7 @@ public record ReclaimDirectories(
             .filter(index -> !pages.get(index).entries().isEmpty())
             .mapToObj(directories::get)
             .toList(),
-        transaction::loadChildChangeMicros);
+        transaction.getDirectoryReads()::loadChildChangeMicros);
     transaction.forEachInParallel(
         pages.stream()
             .flatMap(page -> page.entries().stream())

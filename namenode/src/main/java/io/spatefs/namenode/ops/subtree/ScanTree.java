@@ -125,6 +125,7 @@ public final class ScanTree extends ClientOperation {
     }
     Iterator<ReadResult> results =
         transaction
+            .getStoreReads()
             .readAllRows(current.stream().flatMap(page -> page.reads.stream()).toList())
             .iterator();
     level = new ArrayList<>();
@@ -182,9 +183,11 @@ public final class ScanTree extends ClientOperation {
   private static void awaitIntents(Transaction transaction, ScanTicket ticket) {
     if (ticket.getKind() == ScanTicket.Kind.INODE) {
       Name name = new Name(HardLinks.getInodeName(ticket.getId()));
-      transaction.awaitIntents(HardLinks.INODE_DIRECTORY_ID, name, name.getSuccessor());
+      transaction
+          .getDirectoryReads()
+          .awaitIntents(HardLinks.INODE_DIRECTORY_ID, name, name.getSuccessor());
     } else {
-      transaction.awaitIntents(ticket.getId(), Name.MIN, Name.MAX);
+      transaction.getDirectoryReads().awaitIntents(ticket.getId(), Name.MIN, Name.MAX);
     }
   }
 

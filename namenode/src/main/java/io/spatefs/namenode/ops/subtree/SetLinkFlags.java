@@ -29,7 +29,7 @@ public record SetLinkFlags(SpatePath path) implements Operation<PartitionReply.B
         location.putEntry(
             transaction.getWrites(),
             location.getEntry(transaction).toBuilder().setMayHaveLinks(true).build());
-        transaction.recordFlaggedSubdirectory(location.directory());
+        transaction.getHints().recordFlaggedSubdirectory(location.directory());
       }
     }
     return PartitionReply.newBuilder().setStatus(Status.OK);

@@ -121,9 +121,9 @@ public final class SubtreeGuard {
             .setPartition(
                 Fragments.selectPartition(entries.get(depth - 1), path.getNameBytes(depth - 1)))
             .build();
-    transaction.callWithoutLocks(request);
+    transaction.getCalls().callWithoutLocks(request);
     // The flag is unchanged, so the path changed meanwhile.
-    return transaction.repeatCall(request);
+    return transaction.getCalls().repeatCall(request);
   }
 
   private static void announce(
@@ -150,8 +150,9 @@ public final class SubtreeGuard {
                     .toLocator())
             .setAnnounceChange(change)
             .build();
-    if (transaction.callWithoutLocks(request).getWatchId() != entries.get(topDepth).getWatchId()) {
-      throw transaction.repeatCall(request);
+    if (transaction.getCalls().callWithoutLocks(request).getWatchId()
+        != entries.get(topDepth).getWatchId()) {
+      throw transaction.getCalls().repeatCall(request);
     }
   }
 

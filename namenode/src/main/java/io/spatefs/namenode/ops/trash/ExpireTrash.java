@@ -111,6 +111,7 @@ public final class ExpireTrash extends ClientOperation {
     // The read does not depend on end_index, so later deletions do not repeat it.
     List<ByteString> values =
         transaction
+            .getStoreReads()
             .readRows(
                 Read.newBuilder()
                     .setKey(RecordKeys.encodeTrashRecordKey(seconds, queue.getStartIndex()))

@@ -85,6 +85,7 @@ public final class ListTrash extends ClientOperation {
     List<Trash.StoredRow> reachable = readReachableRows(transaction, prefix, reply);
     Iterator<PartitionReply> inodes =
         transaction
+            .getCalls()
             .callAll(
                 reachable.stream()
                     .map(stored -> stored.row().getEntry())

@@ -55,7 +55,7 @@ public final class PurgeTrash extends ClientOperation {
                         .setCheckTrashedDirectory(directory.getId())
                         .build())
             .toList();
-    for (PartitionReply reply : transaction.callAll(requests)) {
+    for (PartitionReply reply : transaction.getCalls().callAll(requests)) {
       if (reply.getStatus() != Status.OK) {
         throw new OperationException(reply.getStatus());
       }

@@ -51,7 +51,7 @@ public final class RestoreTrash extends ClientOperation {
     EntryLocation target = resolveLocation(transaction, path, request.getExpectedParentId());
     Permissions.requireAccess(principal, target.directory(), Permissions.WRITE);
     HomeDirectories.requireUnreservedPath(principal, target.directory(), path);
-    transaction.awaitStepCapacity(target.directory().getChildPartition());
+    transaction.getSteps().awaitStepCapacity(target.directory().getChildPartition());
     Trash.StoredRow stored = Trash.acquireRow(transaction, arguments.getKey(), principal);
     TrashRow row = stored.row();
     boolean link = HardLinks.isLink(row.getEntry());
