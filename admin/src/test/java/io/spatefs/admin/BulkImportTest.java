@@ -7,7 +7,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.reflect.Reflection;
 import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
-import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ContentStore;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.BulkImport;
 import io.spatefs.admin.importer.ImportCommand;
@@ -167,13 +167,7 @@ class BulkImportTest {
       PartitionLoader.open(admin, TestStore.PARTITION_COUNT / 2).close();
       var job =
           new ImportJob(
-              source,
-              SpatePath.parse(path),
-              new ContentDirectory(settings),
-              copied,
-              null,
-              1,
-              progress);
+              source, SpatePath.parse(path), new ContentStore(settings), copied, null, 1, progress);
       assertThatThrownBy(new BulkImport(offlineStore, job)::importShare)
           .hasMessageContaining("another process claimed partition 20");
     }

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.CollectionHold;
-import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ContentStore;
 import io.spatefs.admin.content.DerivedBlobs;
 import io.spatefs.admin.content.ExampleOption;
 import io.spatefs.admin.content.StorageKeys;
@@ -106,14 +106,14 @@ public final class BackupCommand implements Callable<Integer> {
         shareTimeoutText,
         MAX_SHARE_TIMEOUT.toDays());
     Settings settings = config.loadSettings();
-    ContentDirectory contents = new ContentDirectory(settings);
+    ContentStore contents = new ContentStore(settings);
     BackupDirectory backup = new BackupDirectory(directory);
     return share.count() == 1
         ? copyWhole(settings, contents, backup)
         : copyShare(settings, contents, backup, share, shareTimeout);
   }
 
-  private int copyWhole(Settings settings, ContentDirectory contents, BackupDirectory backup)
+  private int copyWhole(Settings settings, ContentStore contents, BackupDirectory backup)
       throws IOException {
     try (Closeable _ = backup.lockForWriting();
         StoreAdmin store = new StoreAdmin(settings);
@@ -135,7 +135,7 @@ public final class BackupCommand implements Callable<Integer> {
   /** Shares meet only in the directory, so none waits for another, and each can be repeated. */
   private int copyShare(
       Settings settings,
-      ContentDirectory contents,
+      ContentStore contents,
       BackupDirectory backup,
       WorkShare share,
       Duration shareTimeout)
@@ -186,8 +186,8 @@ public final class BackupCommand implements Callable<Integer> {
             keptCount == null ? "" : " --keep " + keptCount);
   }
 
-  private void requireSamePlan(
-      PendingGeneration.Plan plan, WorkShare share, ContentDirectory contents) throws IOException {
+  private void requireSamePlan(PendingGeneration.Plan plan, WorkShare share, ContentStore contents)
+      throws IOException {
     checkArgument(
         plan.options().equals(describeOptions(share)),
         "the options are '%s', but the incomplete generation has '%s'; match them, or omit --shard to replace it",
@@ -195,7 +195,7 @@ public final class BackupCommand implements Callable<Integer> {
         plan.options());
     checkArgument(
         plan.manifest().origin().contentDirectory().equals(contents.readIdentity()),
-        "content.directory differs from that of the share that began the incomplete generation");
+        "content.directory or content.url differs from that of the share that began the incomplete generation");
   }
 
   private int recordShare(
@@ -248,7 +248,7 @@ public final class BackupCommand implements Callable<Integer> {
   private Generation copyMetadata(
       Settings settings,
       StoreAdmin store,
-      ContentDirectory contents,
+      ContentStore contents,
       BackupDirectory backup,
       @Nullable CollectionHold hold)
       throws IOException {
@@ -324,7 +324,7 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private ScanResult copyContents(
-      ContentDirectory contents,
+      ContentStore contents,
       Generation generation,
       WorkShare share,
       Path temporaryDirectory,

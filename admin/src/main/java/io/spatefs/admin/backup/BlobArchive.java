@@ -18,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -41,11 +42,12 @@ record BlobArchive(Path root) {
   }
 
   /**
-   * Copies {@code source}, which has {@code length} bytes.
+   * Copies {@code source}, and then asks for its {@code length}, which includes a final hole.
    *
    * @throws IOException only if reading fails. A failure to write is unchecked.
    */
-  void addObject(long fileId, ByteString key, DataRuns source, long length, Path temporaryDirectory)
+  void addObject(
+      long fileId, ByteString key, DataRuns source, LongSupplier length, Path temporaryDirectory)
       throws IOException {
     CRC32C checksum = new CRC32C();
     try (StagedFile file =
@@ -57,7 +59,7 @@ record BlobArchive(Path root) {
             checksum.update(bytes.duplicate());
             file.append(bytes);
           });
-      appendHole(file, length, checksum);
+      appendHole(file, length.getAsLong(), checksum);
       file.append(ByteBuffer.allocate(TRAILER_BYTES).putInt((int) checksum.getValue()).flip());
       file.publish(OBJECT_MODE);
     }

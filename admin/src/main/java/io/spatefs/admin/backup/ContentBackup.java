@@ -1,28 +1,28 @@
 package io.spatefs.admin.backup;
 
-import com.google.common.io.ByteStreams;
+import com.google.common.io.CountingInputStream;
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.content.BlobCopies;
 import io.spatefs.admin.content.ContentCheck;
-import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ContentStore;
 import io.spatefs.admin.content.FileScanner;
 import io.spatefs.admin.content.StorageKeys;
 import io.spatefs.admin.source.LocalHoles;
 import io.spatefs.admin.task.ProgressMeter;
+import io.spatefs.client.content.BlobName;
 import io.spatefs.client.content.DataRuns;
 import io.spatefs.client.content.ExternalSources;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.ExternalSource;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Copies each blob or adopted source of which the archive has no intact copy. */
 record ContentBackup(
-    ContentDirectory directory,
+    ContentStore contents,
     BlobArchive archive,
     Generation generation,
     Path temporaryDirectory,
@@ -39,25 +39,32 @@ record ContentBackup(
     }
     // No later backup would replace the copy of a damaged blob.
     // A source is verified as it is read.
-    new ContentCheck(directory, !ExtentMap.isExternal(extent)).processStorage(fileId, extents);
-    DataRuns data;
-    long length;
+    new ContentCheck(contents, !ExtentMap.isExternal(extent)).processStorage(fileId, extents);
     if (ExtentMap.isExternal(extent)) {
-      data = ExternalSources.getData(extent.getSource(), LocalHoles::findData);
-      length = extent.getSource().getSize();
+      ExternalSource source = extent.getSource();
+      DataRuns data = ExternalSources.getData(source, LocalHoles::findData);
+      archive.addObject(fileId, key, data, source::getSize, temporaryDirectory);
+      copiedBytes.add(source.getSize());
     } else {
-      Path blob = directory.getBlobStore().getBlobPath(fileId, key);
-      length = Files.size(blob);
-      data =
-          visitor -> {
-            try (InputStream bytes = Files.newInputStream(blob, LinkOption.NOFOLLOW_LINKS)) {
-              DataRuns.fromStream(ByteStreams.limit(bytes, length)).visitRuns(visitor);
-            }
-          };
+      copyBlob(new BlobName(fileId, key));
     }
-    archive.addObject(fileId, key, data, length, temporaryDirectory);
-    copiedBytes.add(length);
     copyProgress.addCount(1);
+  }
+
+  private void copyBlob(BlobName name) throws IOException {
+    try (var bytes =
+        new CountingInputStream(BlobCopies.openStream(contents.getBlobStore(), name))) {
+      archive.addObject(
+          name.fileId(),
+          name.key(),
+          DataRuns.fromStream(bytes),
+          bytes::getCount,
+          temporaryDirectory);
+      copiedBytes.add(bytes.getCount());
+    } catch (IOException e) {
+      contents.requireReachable(e);
+      throw e;
+    }
   }
 
   private boolean hasIntactCopy(long fileId, ByteString key) {

@@ -1,44 +1,41 @@
 package io.spatefs.admin.backup;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.content.BlobCopies;
 import io.spatefs.admin.content.ContentCheck;
-import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ContentStore;
 import io.spatefs.admin.content.DerivedBlobs;
 import io.spatefs.admin.content.FileScanner;
 import io.spatefs.admin.content.StorageKeys;
+import io.spatefs.client.content.BlobName;
 import io.spatefs.client.content.ContentException;
 import io.spatefs.client.content.DataRuns;
 import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.config.FileErrors;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.store.PartitionLoader;
-import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Copies blobs from the archive to the content directory. The copy of an adopted source becomes a
- * blob, so that the restored file does not depend on the source, and the source is never written.
- * What the archive lacks must already be where the file's entry says.
+ * Copies blobs from the archive to the blob store. The copy of an adopted source becomes a blob, so
+ * that the restored file does not depend on the source, and the source is never written. What the
+ * archive lacks must already be where the file's entry says.
  */
 final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
-  private static final int BLOB_MODE = 0444;
-
-  private final ContentDirectory directory;
+  private final ContentStore contents;
   private final BlobArchive archive;
   private final ByteString keySeed;
   private final LongAdder remainingSourceCount = new LongAdder();
-  private final Set<Path> changedDirectories = ConcurrentHashMap.newKeySet();
   private final SourceReplacements replacements;
+  private volatile boolean archiveUsed;
 
-  ContentRestore(ContentDirectory directory, BlobArchive archive, ByteString keySeed) {
-    this.directory = directory;
+  ContentRestore(ContentStore contents, BlobArchive archive, ByteString keySeed) {
+    this.contents = contents;
     this.archive = archive;
     this.keySeed = keySeed;
     replacements = new SourceReplacements(keySeed);
@@ -48,16 +45,27 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
   public void processStorage(long fileId, List<Extent> extents) throws IOException {
     Extent extent = extents.getFirst();
     ByteString key = StorageKeys.getKey(extent);
-    ContentCheck check = new ContentCheck(directory, false);
+    ContentCheck check = new ContentCheck(contents, false);
     if (!archive.hasObject(fileId, key)) {
       check.processStorage(fileId, extents);
       if (ExtentMap.isExternal(extent)) {
         remainingSourceCount.increment();
       }
-    } else if (ExtentMap.isExternal(extent)) {
-      replaceSource(fileId, key, extents);
+      return;
+    }
+    archiveUsed = true;
+    if (ExtentMap.isExternal(extent)) {
+      DerivedBlobs blobs = new DerivedBlobs(contents.getBlobStore(), keySeed);
+      copyObject(
+          fileId,
+          key,
+          bytes -> replacements.addBlob(blobs, fileId, extents, DataRuns.fromStream(bytes)));
     } else if (!extent.hasSeal() || !isIntact(fileId, extents)) {
-      copyBlob(fileId, key);
+      copyObject(
+          fileId,
+          key,
+          bytes ->
+              BlobCopies.replaceBlob(contents.getBlobStore(), new BlobName(fileId, key), bytes));
       check.processStorage(fileId, extents);
     }
   }
@@ -65,53 +73,40 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
   /** Finds the blobs that an interrupted restore has copied. */
   private boolean isIntact(long fileId, List<Extent> extents) throws IOException {
     try {
-      new ContentCheck(directory, true).processStorage(fileId, extents);
-      // The interrupted restore may not have synced the directory.
-      noteChange(directory.getBlobStore().getBlobPath(fileId, extents.getFirst().getBlobKey()));
+      new ContentCheck(contents, true).processStorage(fileId, extents);
       return true;
     } catch (ContentException _) {
       return false;
     }
   }
 
-  private void copyBlob(long fileId, ByteString key) throws IOException {
-    Path path = directory.getBlobStore().getBlobPath(fileId, key);
-    try (InputStream bytes = archive.openObject(fileId, key);
-        StagedFile blob = new StagedFile(Path.of(path + DurableFiles.TEMPORARY_SUFFIX), path)) {
-      blob.appendAll(bytes);
-      blob.publish(BLOB_MODE);
-    }
-    noteChange(path);
+  private interface ObjectCopier {
+    void copyBytes(InputStream bytes) throws IOException;
   }
 
-  private void replaceSource(long fileId, ByteString sourceKey, List<Extent> extents)
-      throws IOException {
-    DerivedBlobs blobs = new DerivedBlobs(directory.getBlobStore(), keySeed);
-    try (InputStream bytes = archive.openObject(fileId, sourceKey)) {
-      try {
-        replacements.addBlob(blobs, fileId, extents, DataRuns.fromStream(bytes));
-      } catch (ContentException e) {
-        throw e;
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+  /** A damaged copy is only reported, while a failure to write ends the command. */
+  private void copyObject(long fileId, ByteString key, ObjectCopier copier) throws IOException {
+    try (InputStream bytes = archive.openObject(fileId, key)) {
+      copier.copyBytes(bytes);
+    } catch (ContentException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot write to %s: %s"
+              .formatted(contents.getBlobStore().describeLocation(), FileErrors.getReason(e)),
+          e);
     }
-  }
-
-  private void noteChange(Path blob) {
-    changedDirectories.add(blob.resolveSibling(""));
   }
 
   long getRemainingSourceCount() {
     return remainingSourceCount.sum();
   }
 
-  void syncDirectories() throws IOException {
-    if (!replacements.isEmpty()) {
-      new DerivedBlobs(directory.getBlobStore(), keySeed).deleteTemporaryBlobs();
-    }
-    for (Path changed : changedDirectories) {
-      DurableFiles.syncPath(changed);
+  /** Deletes the incomplete blobs of an interrupted restore, and makes the others durable. */
+  void finishBlobs() throws IOException {
+    if (archiveUsed) {
+      contents.getBlobStore().deleteTemporaryBlobs();
+      contents.getBlobStore().syncNames();
     }
   }
 

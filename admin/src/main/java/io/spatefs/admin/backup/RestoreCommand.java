@@ -3,7 +3,7 @@ package io.spatefs.admin.backup;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
-import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ContentStore;
 import io.spatefs.admin.content.ExampleOption;
 import io.spatefs.admin.content.StorageKeys;
 import io.spatefs.admin.storage.OfflineStore;
@@ -37,7 +37,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "restore",
     description = {
-      "Loads a backup into an empty store and content.directory. Only the store nodes may be running.",
+      "Loads a backup into an empty store, and content.directory or content.url. Only the store nodes may be running.",
       "Exits with 1 if the bytes of a file are missing or damaged. Repeat an interrupted command to complete it."
     })
 public final class RestoreCommand implements Callable<Integer> {
@@ -72,7 +72,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--take-over-contents",
       description =
-          "Uses the original cluster's content.directory. That cluster must never run again.")
+          "Uses the original cluster's directory or bucket. That cluster must never run again.")
   private boolean takeOverContents;
 
   @Parameters(paramLabel = "DIRECTORY", description = "A directory that spate backup wrote.")
@@ -149,7 +149,7 @@ public final class RestoreCommand implements Callable<Integer> {
         "partition.count is %s, but the backup has %s partitions",
         partitionCount,
         manifest.partitionCount());
-    ContentDirectory contents = new ContentDirectory(settings);
+    ContentStore contents = new ContentStore(settings);
     ClusterMarker marker = contents.findClusterMarker();
 
     if (!metadataOnly && Files.exists(backup.openArchive().root())) {
@@ -162,7 +162,7 @@ public final class RestoreCommand implements Callable<Integer> {
       OfflineStore store = new OfflineStore(admin, settings, WorkShare.WHOLE);
       long clusterId = StoreRestore.chooseClusterId(store);
       if (marker != null && marker.clusterId() != clusterId && !takeOverContents) {
-        requireUnusedDirectory(manifest.origin(), contents, marker, settings);
+        requireUnusedStore(manifest.origin(), contents, marker, settings);
       }
       var storeRestore =
           new StoreRestore(store, generation, metadataOnly, clusterId, threads.getThreadCount());
@@ -204,7 +204,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 restore.processStorage(fileId, extents);
                 progress.addCount(1);
               });
-      restore.syncDirectories();
+      restore.finishBlobs();
       if (restore.getRemainingSourceCount() > 0) {
         getOutput()
             .printf(
@@ -217,16 +217,17 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /** Each of two clusters on one directory would delete blobs that the other still uses. */
-  private static void requireUnusedDirectory(
-      Manifest.Origin origin, ContentDirectory contents, ClusterMarker marker, Settings settings)
+  /** Each of two clusters on one blob store would delete blobs that the other still uses. */
+  private static void requireUnusedStore(
+      Manifest.Origin origin, ContentStore contents, ClusterMarker marker, Settings settings)
       throws IOException {
     boolean original =
         !origin.contentDirectory().isEmpty()
             && origin.contentDirectory().equals(contents.readIdentity());
     checkArgument(
         original || marker.clusterId() != 0 || !contents.getBlobStore().hasBlobs(),
-        "content.directory has blobs but names no cluster, so a cluster of an earlier version may use it; if it is a copy, or that cluster will never run again, pass --take-over-contents");
+        "%s has blobs but names no cluster, so a cluster of an earlier version may use it; if it is a copy, or that cluster will never run again, pass --take-over-contents",
+        marker.store().describeLocation());
     boolean used = original || (marker.clusterId() != 0 && !marker.copied());
     boolean usedByOriginal = original && marker.storeAddresses().isEmpty();
     List<String> ownerAddresses =
@@ -234,7 +235,8 @@ public final class RestoreCommand implements Callable<Integer> {
     boolean replacesOwner = StoreAddresses.isSameStore(ownerAddresses, settings);
     checkArgument(
         !used || replacesOwner,
-        "content.directory belongs to %s cluster; use a new one or, if that cluster will never run again, pass --take-over-contents",
+        "%s belongs to %s cluster; use a new one or, if that cluster will never run again, pass --take-over-contents",
+        marker.store().describeLocation(),
         usedByOriginal ? "the original" : "another");
   }
 

@@ -2,11 +2,8 @@ package io.spatefs.admin.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.CountingInputStream;
-import io.spatefs.client.content.DataRuns;
 import io.spatefs.protocol.config.FileErrors;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -49,18 +46,6 @@ final class StagedFile implements AutoCloseable {
     long holeLength = endOffset - length;
     length = endOffset;
     return holeLength;
-  }
-
-  /** Appends the rest of {@code source} to the empty file, with holes for blocks of zeros. */
-  void appendAll(InputStream source) throws IOException {
-    CountingInputStream counted = new CountingInputStream(source);
-    DataRuns.fromStream(counted)
-        .visitRuns(
-            (offset, bytes) -> {
-              extendTo(offset);
-              append(bytes);
-            });
-    extendTo(counted.getCount());
   }
 
   void append(ByteBuffer bytes) {

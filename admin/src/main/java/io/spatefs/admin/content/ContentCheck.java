@@ -12,20 +12,27 @@ import java.util.List;
  *
  * @param verifiesChecksums whether to read every byte that has a checksum, too
  */
-public record ContentCheck(ContentDirectory directory, boolean verifiesChecksums)
+public record ContentCheck(ContentStore contents, boolean verifiesChecksums)
     implements FileScanner.StorageTask {
   @Override
   public void processStorage(long fileId, List<Extent> extents) throws IOException {
     Extent first = extents.getFirst();
-    BlobStore store = directory.getBlobStore(first);
+    BlobStore store = contents.getBlobStore(first);
     boolean external = ExtentMap.isExternal(first);
     // One check covers a source or a sealed blob, and the checksum of a source all its extents.
     boolean checkedOnce = external || (first.hasSeal() && !verifiesChecksums);
     for (Extent extent : checkedOnce ? List.of(first) : extents) {
-      if (verifiesChecksums) {
-        StoredContents.verifyExtent(store, fileId, extent);
-      } else {
-        StoredContents.checkExtent(store, fileId, extent);
+      try {
+        if (verifiesChecksums) {
+          StoredContents.verifyExtent(store, fileId, extent);
+        } else {
+          StoredContents.checkExtent(store, fileId, extent);
+        }
+      } catch (IOException e) {
+        if (!external) {
+          contents.requireReachable(e);
+        }
+        throw e;
       }
     }
   }

@@ -4,7 +4,7 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.spatefs.client.content.DataRuns;
-import io.spatefs.client.content.DirectoryBlobStore;
+import io.spatefs.client.content.ManagedBlobStore;
 import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.Extent;
@@ -18,14 +18,12 @@ import java.util.List;
  */
 public final class DerivedBlobs {
   private static final int SEED_BYTES = 32;
-  private static final int PREFIX_BYTES = 4;
-  private static final int RANDOM_BYTES = 8;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final DirectoryBlobStore store;
+  private final ManagedBlobStore store;
   private final HashFunction hmac;
 
-  public DerivedBlobs(DirectoryBlobStore store, ByteString seed) {
+  public DerivedBlobs(ManagedBlobStore store, ByteString seed) {
     this.store = store;
     hmac = Hashing.hmacSha256(seed.toByteArray());
   }
@@ -43,34 +41,12 @@ public final class DerivedBlobs {
   public List<Extent> writeBlob(long fileId, ByteString label, DataRuns bytes) throws IOException {
     ByteString material = deriveMaterial(label);
     ByteString key = material.substring(0, ExtentMap.KEY_BYTES);
-    ByteString temporaryKey =
-        DirectoryBlobStore.createTemporaryKey(
-            getTemporaryPrefix().concat(generateSeed().substring(0, RANDOM_BYTES)));
-    try {
-      List<Extent> extents =
-          StoredContents.writeBlob(
-              store,
-              DirectoryBlobStore.TEMPORARY_FILE_ID,
-              temporaryKey,
-              material.substring(ExtentMap.KEY_BYTES),
-              bytes);
-      if (!extents.isEmpty()) {
-        store.renameBlob(temporaryKey, fileId, key);
-      }
-      return extents.stream().map(extent -> extent.toBuilder().setBlobKey(key).build()).toList();
-    } catch (IOException e) {
-      store.deleteBlob(DirectoryBlobStore.TEMPORARY_FILE_ID, temporaryKey);
-      throw e;
-    }
-  }
-
-  /** Deletes what killed commands left. A command that is still writing a blob then fails. */
-  public void deleteTemporaryBlobs() throws IOException {
-    store.deleteTemporaryBlobs(getTemporaryPrefix());
-  }
-
-  private ByteString getTemporaryPrefix() {
-    return deriveMaterial(ByteString.copyFromUtf8("temporary")).substring(0, PREFIX_BYTES);
+    return StoredContents.writeBlob(
+        store.createReplacement(fileId, key),
+        fileId,
+        key,
+        material.substring(ExtentMap.KEY_BYTES),
+        bytes);
   }
 
   public void deleteBlob(long fileId, ByteString label) throws IOException {

@@ -3,7 +3,7 @@ package io.spatefs.admin.fsck;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.CollectionHold;
 import io.spatefs.admin.content.ContentCheck;
-import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ContentStore;
 import io.spatefs.admin.content.FileScanner;
 import io.spatefs.admin.content.StoredEntry;
 import io.spatefs.admin.content.UnreadableFiles;
@@ -36,7 +36,7 @@ public final class Fsck {
   /** Checks a cluster, which may be under load, as {@code spate fsck} does with no option. */
   public static FsckReport checkCluster(Settings settings) {
     int threadCount = new ThreadOption().getThreadCount();
-    ContentDirectory contents = new ContentDirectory(settings);
+    ContentStore contents = new ContentStore(settings);
     try (StoreAdmin store = new StoreAdmin(settings);
         CollectionHold hold = CollectionHold.acquire(store, settings);
         StoreCut cut = store.openCut();

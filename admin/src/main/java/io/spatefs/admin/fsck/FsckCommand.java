@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.admin.content.CollectionHold;
 import io.spatefs.admin.content.ContentCheck;
-import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ContentStore;
 import io.spatefs.admin.content.ExampleOption;
 import io.spatefs.admin.content.FileScanner;
 import io.spatefs.admin.content.UnreadableFiles;
@@ -95,7 +95,7 @@ public final class FsckCommand implements Callable<Integer> {
         !(verifyChecksums && metadataOnly),
         "expected at most one of --checksums and --metadata-only");
     Settings settings = config.loadSettings();
-    ContentDirectory contents = new ContentDirectory(settings);
+    ContentStore contents = new ContentStore(settings);
     PrintWriter output = command.commandLine().getOut();
     try (StoreAdmin store = new StoreAdmin(settings);
         NettyRuntime runtime = NettyRuntime.createOperator(settings);
@@ -130,7 +130,7 @@ public final class FsckCommand implements Callable<Integer> {
       StoreAdmin store,
       NettyRuntime runtime,
       WorkShare share,
-      ContentDirectory contents,
+      ContentStore contents,
       Consumer<ScanSummary> counter)
       throws IOException {
     int threadCount = threads.getThreadCount();
@@ -173,7 +173,7 @@ public final class FsckCommand implements Callable<Integer> {
   private void scanShare(
       StoreCut cut,
       WorkShare share,
-      ContentDirectory contents,
+      ContentStore contents,
       Consumer<List<UnreadableFile>> reporter,
       Consumer<ScanSummary> output) {
     if (!metadataOnly) {

@@ -2,13 +2,14 @@ package io.spatefs.admin.importer;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ContentStore;
 import io.spatefs.admin.content.DerivedBlobs;
 import io.spatefs.admin.content.PageWriter;
 import io.spatefs.admin.source.LocalHoles;
 import io.spatefs.admin.storage.ImportedIds;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.client.content.ExternalSources;
+import io.spatefs.client.content.ManagedBlobStore;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ImportPlan;
@@ -20,14 +21,16 @@ import java.util.List;
 /** The blobs of a bulk import with {@code --copy}. Their names follow from the plan. */
 final class BulkCopy {
   private final ImportPlan plan;
+  private final ManagedBlobStore store;
   private final DerivedBlobs blobs;
   private final int threadCount;
   private final TaskForker forker;
 
-  BulkCopy(ContentDirectory contents, ImportPlan plan, int threadCount) {
+  BulkCopy(ContentStore contents, ImportPlan plan, int threadCount) {
     this.plan = plan;
     this.threadCount = threadCount;
-    blobs = new DerivedBlobs(contents.getBlobStore(), plan.getKeySeed());
+    store = contents.getBlobStore();
+    blobs = new DerivedBlobs(store, plan.getKeySeed());
     forker = new TaskForker(threadCount, Thread.ofPlatform().factory());
   }
 
@@ -47,7 +50,7 @@ final class BulkCopy {
 
   void deleteTemporaryBlobs() {
     try {
-      blobs.deleteTemporaryBlobs();
+      store.deleteTemporaryBlobs();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -2,7 +2,7 @@ package io.spatefs.admin.importer;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ContentStore;
 import io.spatefs.admin.source.SourceTree;
 import io.spatefs.admin.storage.OfflineStore;
 import io.spatefs.admin.task.ProgressMeter;
@@ -90,7 +90,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
     Settings settings = dryRun ? Settings.DEFAULTS : config.loadSettings();
     sourceOptions.validateOptions(settings);
-    ContentDirectory contents = new ContentDirectory(settings);
+    ContentStore contents = new ContentStore(settings);
     if (sourceOptions.isCopied() && !dryRun) {
       contents.getBlobStore().requireInitialized();
     }
@@ -154,7 +154,7 @@ public final class ImportCommand implements Callable<Integer> {
       var imports =
           new UnfinishedImports(
               new OfflineStore(store, settings, WorkShare.WHOLE),
-              new ContentDirectory(settings),
+              new ContentStore(settings),
               threads.getThreadCount());
       RestoreMarker.requireAbsent(store);
       List<ImportPlan> plans = imports.listPlans();

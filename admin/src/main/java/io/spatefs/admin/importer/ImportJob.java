@@ -1,7 +1,7 @@
 package io.spatefs.admin.importer;
 
 import com.google.common.hash.Hashing;
-import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ContentStore;
 import io.spatefs.admin.source.SourceTree;
 import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.client.content.SourceClaims;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record ImportJob(
     SourceTree source,
     SpatePath destination,
-    ContentDirectory contents,
+    ContentStore contents,
     boolean copied,
     @Nullable Path ownedDirectory,
     int threadCount,

@@ -59,7 +59,7 @@ final class SourceOptions {
   @Option(
       names = "--copy",
       description =
-          "Copies the bytes to content.directory, so that the source is no longer needed.")
+          "Copies the bytes to content.directory or content.url, so that the source is no longer needed.")
   private boolean copy;
 
   @Option(

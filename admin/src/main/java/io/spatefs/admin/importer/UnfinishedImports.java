@@ -1,7 +1,7 @@
 package io.spatefs.admin.importer;
 
 import com.google.protobuf.ByteString;
-import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ContentStore;
 import io.spatefs.admin.content.PageWriter;
 import io.spatefs.admin.storage.CutRows;
 import io.spatefs.admin.storage.ImportedIds;
@@ -23,7 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** Finds and removes the bulk imports that were never published. Needs all partitions. */
-record UnfinishedImports(OfflineStore store, ContentDirectory contents, int threadCount) {
+record UnfinishedImports(OfflineStore store, ContentStore contents, int threadCount) {
   List<ImportPlan> listPlans() {
     List<ImportPlan> plans = new CopyOnWriteArrayList<>();
     try (StoreCut cut = store.openCut()) {

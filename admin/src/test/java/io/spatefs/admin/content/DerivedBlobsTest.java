@@ -44,19 +44,10 @@ class DerivedBlobsTest {
   void ownerFindsTheBlobOfAKilledCommandWithoutItsSeed(@TempDir Path directory) throws IOException {
     DirectoryBlobStore store = new DirectoryBlobStore(directory);
     store.initialize();
-    DerivedBlobs blobs = new DerivedBlobs(store, DerivedBlobs.generateSeed());
-    // An unchecked exception leaves the temporary blob, as a kill does.
-    assertThatThrownBy(
-            () ->
-                blobs.writeBlob(
-                    7,
-                    ByteString.EMPTY,
-                    _ -> {
-                      throw new IllegalStateException("killed");
-                    }))
-        .hasMessage("killed");
+    // A killed command does not close its blob.
+    store.createReplacement(7, DerivedBlobs.generateSeed().substring(0, 16));
     assertThat(store.hasBlobs()).isTrue();
-    store.deleteTemporaryBlobs(ByteString.EMPTY);
+    store.deleteTemporaryBlobs();
     assertThat(store.hasBlobs()).isFalse();
   }
 }

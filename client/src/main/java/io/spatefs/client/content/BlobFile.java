@@ -21,7 +21,7 @@ import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** A blob of a {@link DirectoryBlobStore}. It holds a descriptor only while its pool has room. */
-final class BlobFile implements BlobStore.WritableBlob {
+final class BlobFile implements BlobStore.WritableBlob, BlobStore.StoredBlob {
   /** The disk works while more is appended, so the sync of a seal has about this much left. */
   static final long WRITEBACK_BYTES = 16 << 20;
 
@@ -68,14 +68,23 @@ final class BlobFile implements BlobStore.WritableBlob {
   @Override
   public void readFully(ByteBuffer destination, long position) throws IOException {
     long end = position + destination.remaining();
+    readAvailable(destination, position);
+    if (destination.hasRemaining()) {
+      throw createDamagedException("is shorter than " + end + " bytes");
+    }
+  }
+
+  @Override
+  public int readAvailable(ByteBuffer destination, long position) throws IOException {
+    int start = destination.position();
     channel.runTask(
         opened -> {
-          while (destination.hasRemaining()) {
-            if (opened.read(destination, end - destination.remaining()) < 0) {
-              throw createDamagedException("is shorter than " + end + " bytes");
-            }
+          int count = 0;
+          while (count >= 0 && destination.hasRemaining()) {
+            count = opened.read(destination, position + destination.position() - start);
           }
         });
+    return destination.position() - start;
   }
 
   @Override

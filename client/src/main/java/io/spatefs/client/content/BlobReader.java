@@ -173,6 +173,7 @@ final class BlobReader implements ExtentReader {
               readHashBlock(level + 1, index / FANOUT), hashStart, hashStart + HASH_BYTES);
     }
     if (!Arrays.equals(BlobWorkers.computeHash(bytes, start, length), expected)) {
+      blob.discardCachedBytes();
       throw new ContentException(
           ContentException.Kind.DAMAGED,
           "a blob of file %d does not match its checksum at offset %d: it was damaged or altered"

@@ -70,6 +70,15 @@ public interface BlobStore {
   interface Blob extends Closeable {
     /** Fills {@code destination}, or throws if the blob is too short. */
     void readFully(ByteBuffer destination, long position) throws IOException;
+
+    /** Makes later reads go to the store, because bytes did not match their checksum. */
+    default void discardCachedBytes() {}
+  }
+
+  /** A blob that can be read without knowing its length. */
+  interface StoredBlob extends Blob {
+    /** Fills {@code destination} or reaches the end of the blob. Returns the number of bytes. */
+    int readAvailable(ByteBuffer destination, long position) throws IOException;
   }
 
   /** A blob that is being written. Its writer can read what it has appended. */

@@ -93,11 +93,15 @@ final class BlobWriter implements ExtentReader {
   }
 
   BlobWriter(BlobStore store, long fileId, ByteString key, ByteString secret) throws IOException {
+    this(fileId, key, secret, store.createBlob(fileId, key));
+  }
+
+  BlobWriter(long fileId, ByteString key, ByteString secret, BlobStore.WritableBlob blob) {
+    this.blob = blob;
     this.fileId = fileId;
     this.key = key;
     this.secret = secret;
     grants = List.of(BlobCipher.createRootGrant(secret));
-    blob = store.createBlob(fileId, key);
     reader = new BlobReader(blob, fileId, ExtentMap.MAX_FILE_SIZE, this::findPendingHash);
   }
 

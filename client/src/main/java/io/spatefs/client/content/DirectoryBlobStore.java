@@ -193,7 +193,7 @@ public final class DirectoryBlobStore implements ManagedBlobStore {
   }
 
   @Override
-  public Blob openBlob(long fileId, ByteString key) throws IOException {
+  public StoredBlob openBlob(long fileId, ByteString key) throws IOException {
     Path path = getBlobPath(fileId, key);
     try {
       return openFile(path, /* create= */ false);
@@ -222,12 +222,10 @@ public final class DirectoryBlobStore implements ManagedBlobStore {
     return ByteString.copyFrom(new byte[Integer.BYTES]).concat(suffix);
   }
 
-  /**
-   * Deletes the temporary blobs whose key has a suffix that starts with {@code prefix}. Only the
-   * directory's owner can find them.
-   */
-  public void deleteTemporaryBlobs(ByteString prefix) throws IOException {
-    Path first = getBlobPath(TEMPORARY_FILE_ID, createTemporaryKey(prefix));
+  /** Only the directory's owner can find them. */
+  @Override
+  public void deleteTemporaryBlobs() throws IOException {
+    Path first = getBlobPath(TEMPORARY_FILE_ID, createTemporaryKey(ByteString.EMPTY));
     Path directory = requireNonNull(first.getParent());
     if (Files.isReadable(directory)) {
       try (var files = Files.newDirectoryStream(directory, first.getFileName() + "*")) {
@@ -239,15 +237,23 @@ public final class DirectoryBlobStore implements ManagedBlobStore {
   }
 
   @Override
-  public void deleteTemporaryBlobs() throws IOException {
-    deleteTemporaryBlobs(ByteString.EMPTY);
+  public void syncNames() throws IOException {
+    for (int index = 0; index < SUBDIRECTORY_COUNT; index++) {
+      syncDirectory(getSubdirectory(index));
+    }
   }
 
   @Override
   public WritableBlob createReplacement(long fileId, ByteString key) throws IOException {
     ByteString temporaryKey =
         createTemporaryKey(ContentCalls.generateKey().substring(Integer.BYTES));
-    WritableBlob blob = createBlob(TEMPORARY_FILE_ID, temporaryKey);
+    requireInitialized();
+    WritableBlob blob =
+        BlobFile.open(
+            PooledChannel.PROCESS_POOL,
+            getBlobPath(TEMPORARY_FILE_ID, temporaryKey),
+            temporaryPath -> renameBlob(temporaryPath, getBlobPath(fileId, key)),
+            /* create= */ true);
     return new WritableBlob() {
       @Override
       public long append(ByteBuffer source) throws IOException {
@@ -262,7 +268,6 @@ public final class DirectoryBlobStore implements ManagedBlobStore {
       @Override
       public void seal() throws IOException {
         blob.seal();
-        renameBlob(temporaryKey, fileId, key);
       }
 
       @Override
@@ -282,15 +287,9 @@ public final class DirectoryBlobStore implements ManagedBlobStore {
     return Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS);
   }
 
-  /**
-   * Durably makes a sealed temporary blob the blob {@code key} of a file, in place of any other.
-   */
-  public void renameBlob(ByteString temporaryKey, long fileId, ByteString key) throws IOException {
-    Path path =
-        Files.move(
-            getBlobPath(TEMPORARY_FILE_ID, temporaryKey),
-            getBlobPath(fileId, key),
-            StandardCopyOption.ATOMIC_MOVE);
+  /** Durably moves a synced temporary blob to {@code path}, in place of any other. */
+  private void renameBlob(Path temporaryPath, Path path) throws IOException {
+    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     try (BlobFile blob = openFile(path, /* create= */ false)) {
       blob.seal();
     }

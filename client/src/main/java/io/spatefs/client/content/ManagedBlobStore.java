@@ -70,6 +70,12 @@ public interface ManagedBlobStore extends BlobStore {
    */
   default void deleteTemporaryBlobs() throws IOException {}
 
+  /** Makes every blob durable that a killed caller of {@link #createReplacement} has left. */
+  default void syncNames() throws IOException {}
+
+  @Override
+  StoredBlob openBlob(long fileId, ByteString key) throws IOException;
+
   /** Visits the blobs in any order, until {@code visitor} returns false. */
   void listBlobs(BlobVisitor visitor) throws IOException;
 

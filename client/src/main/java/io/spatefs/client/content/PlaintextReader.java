@@ -15,11 +15,13 @@ final class PlaintextReader implements ExtentReader {
     verifier =
         new SegmentVerifier(
             blob::readFully,
-            () ->
-                new ContentException(
-                    ContentException.Kind.DAMAGED,
-                    "a blob of file %d does not match its checksum: it was damaged or altered"
-                        .formatted(fileId)));
+            () -> {
+              blob.discardCachedBytes();
+              return new ContentException(
+                  ContentException.Kind.DAMAGED,
+                  "a blob of file %d does not match its checksum: it was damaged or altered"
+                      .formatted(fileId));
+            });
   }
 
   @Override

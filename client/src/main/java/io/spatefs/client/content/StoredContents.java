@@ -15,8 +15,6 @@ import java.util.Objects;
 
 /** Works on contents as they are stored, without a namenode: for import, backup and fsck. */
 public final class StoredContents {
-  private static final int BUFFER_BYTES = 128 << 10;
-
   private StoredContents() {}
 
   /** Finds the row of a page, whose key is {@code RecordKeys.encodePageKey}. */
@@ -42,17 +40,17 @@ public final class StoredContents {
   }
 
   /**
-   * Writes {@code source} to a new durable blob, and returns the extents of a file with these
-   * bytes. Equal arguments give an equal blob.
+   * Writes {@code source} to the empty {@code blob}, closes it, and returns the extents of a file
+   * with these bytes. Seals it unless there are none. Equal arguments give an equal blob.
    *
    * @param key 16 bytes that name the blob
    * @param secret 16 unpredictable bytes that encrypt it, and must never encrypt other bytes
    */
   public static List<Extent> writeBlob(
-      BlobStore store, long fileId, ByteString key, ByteString secret, DataRuns source)
+      BlobStore.WritableBlob blob, long fileId, ByteString key, ByteString secret, DataRuns source)
       throws IOException {
     ExtentMap extents = new ExtentMap(List.of());
-    try (BlobWriter writer = new BlobWriter(store, fileId, key, secret)) {
+    try (BlobWriter writer = new BlobWriter(fileId, key, secret, blob)) {
       source.visitRuns((offset, bytes) -> extents.put(writer.append(bytes, offset)));
       if (extents.size() > 0) {
         BlobSeal seal = writer.seal();
@@ -61,7 +59,6 @@ public final class StoredContents {
             .toList();
       }
     }
-    store.deleteBlob(fileId, key);
     return List.of();
   }
 
@@ -148,25 +145,6 @@ public final class StoredContents {
       throws IOException {
     try (BlobReader reader = InlineBlobs.openBlob(fileId, extent, pages)) {
       reader.verifyRange(0, extent.getSeal().getLength());
-    }
-  }
-
-  /**
-   * Copies the blob of {@code extent} durably and verbatim. A blob of format 1 has no recorded
-   * length, so it is copied up to the end of {@code extent}: pass the one that ends last.
-   */
-  public static void copyBlob(BlobStore source, BlobStore destination, long fileId, Extent extent)
-      throws IOException {
-    long length = getStoredLength(extent);
-    ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, length));
-    try (BlobStore.Blob input = ExtentReader.openBlob(source, fileId, extent);
-        BlobStore.WritableBlob output = destination.createBlob(fileId, extent.getBlobKey())) {
-      for (long offset = 0; offset < length; offset += buffer.limit()) {
-        input.readFully(
-            buffer.clear().limit((int) Math.min(BUFFER_BYTES, length - offset)), offset);
-        output.append(buffer.flip());
-      }
-      output.seal();
     }
   }
 

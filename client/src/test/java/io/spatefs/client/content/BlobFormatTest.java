@@ -101,7 +101,11 @@ class BlobFormatTest {
     Extent extent = writeBlob(100_000);
     deleteBlob();
     StoredContents.writeBlob(
-        store, FILE_ID, KEY, SECRET, visitor -> visitor.visitRun(0, ByteBuffer.allocate(100_000)));
+        store.createBlob(FILE_ID, KEY),
+        FILE_ID,
+        KEY,
+        SECRET,
+        visitor -> visitor.visitRun(0, ByteBuffer.allocate(100_000)));
     assertDamaged(() -> readExtent(store, FILE_ID, extent));
   }
 
@@ -175,7 +179,7 @@ class BlobFormatTest {
 
   private static Extent writeBlob(int length) throws IOException {
     return StoredContents.writeBlob(
-            store,
+            store.createBlob(FILE_ID, KEY),
             FILE_ID,
             KEY,
             SECRET,

@@ -135,7 +135,11 @@ class BlobPipelineTest {
 
   private Extent writeBlob() throws IOException {
     return StoredContents.writeBlob(
-            blob, 1, KEY, KEY, visitor -> visitor.visitRun(0, ByteBuffer.wrap(DATA)))
+            blob.createBlob(1, KEY),
+            1,
+            KEY,
+            KEY,
+            visitor -> visitor.visitRun(0, ByteBuffer.wrap(DATA)))
         .get(0);
   }
 

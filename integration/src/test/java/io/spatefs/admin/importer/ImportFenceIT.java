@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
-import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ContentStore;
 import io.spatefs.admin.source.Adoption;
 import io.spatefs.admin.source.DirectoryReader;
 import io.spatefs.admin.source.SourceTree;
@@ -126,7 +126,7 @@ class ImportFenceIT {
           new ImportJob(
               interceptFirstCall(SourceTree.class, source, "visitChildren", interference),
               destination,
-              new ContentDirectory(cluster.loadSettings()),
+              new ContentStore(cluster.loadSettings()),
               files != null,
               null,
               1,
