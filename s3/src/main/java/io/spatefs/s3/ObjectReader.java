@@ -24,7 +24,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * read, the following blocks are fetched in parallel, and more the longer that continues.
  * Thread-safe.
  */
-final class ObjectReader implements BlobStore.Blob {
+final class ObjectReader implements BlobStore.StoredBlob {
   static final int BLOCK_BYTES = 4 << 20;
 
   /** A read at offset 0 fetches this much, which is all of a small blob and its hashes. */
@@ -75,7 +75,7 @@ final class ObjectReader implements BlobStore.Blob {
     requireLength(name, position + readAvailable(destination, position), end);
   }
 
-  /** Fills {@code destination} up to the end of the object, and returns the byte count. */
+  @Override
   public int readAvailable(ByteBuffer destination, long position) throws IOException {
     long offset = position;
     while (destination.hasRemaining() && offset < length) {
@@ -89,6 +89,11 @@ final class ObjectReader implements BlobStore.Blob {
       }
     }
     return (int) (offset - position);
+  }
+
+  @Override
+  public void discardCachedBytes() {
+    cache.removeBlocks(this);
   }
 
   @Override

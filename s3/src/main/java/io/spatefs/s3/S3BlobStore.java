@@ -112,7 +112,7 @@ final class S3BlobStore implements ManagedBlobStore {
   }
 
   @Override
-  public Blob openBlob(long fileId, ByteString key) {
+  public StoredBlob openBlob(long fileId, ByteString key) {
     return new ObjectReader(bucket, new BlobName(fileId, key));
   }
 
