@@ -75,7 +75,7 @@ A stopped, killed or cut-off mount delays that change until its lease has ended,
 | Attributes | The kernel, unless the file is open for writing on this mount |
 | Names | The kernel, once a name's lookups repeat within a second, or from a listing. The mount, in a directory where it has just removed a name. |
 | Absent names, listings, link targets, extended attributes | The mount |
-| The times of a directory that several clients keep changing | A namenode. On a shared mount each path through that directory then costs a request, because the kernel's permission check looks like a `stat`. |
+| The times of a directory that several clients keep changing | A namenode. A path through that directory costs a request [at most once a second](busy-directories.md) if the mount can read `/proc/TID/stack`, and otherwise each time. |
 
 The kernel caches names only on a shared mount with Linux 6.6 or later, and not for callers outside the mount's PID namespace. If root acts as `nobody`, or the owner is unknown on this host, it does so only in directories that everyone may search.
 It caches nothing if Linux AIO is unavailable, which the log reports. Each mount takes 1,025 of the machine's `fs.aio-max-nr`, by default 65,536.

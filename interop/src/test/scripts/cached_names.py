@@ -6,6 +6,7 @@ Names and attributes are never stale. A third mount in CACHE_MODE caches them, a
 import concurrent.futures
 import contextlib
 import errno
+import itertools
 import os
 import pathlib
 import signal
@@ -227,6 +228,30 @@ class CachedNameTest(ThirdMountTest):
             return count_read_calls(self.mount.pid) - initial_count < 200
 
         self.wait_until(lambda: is_answered_by_kernel() == (CACHE_MODE == "leased"), timeout_seconds=120)
+
+    def test_path_through_changing_directory_needs_no_request_only_under_lease(self):
+        has_stacks = subprocess.run(["cat", "/proc/self/stack"], capture_output=True).stdout != b""
+        cached, remote = self.create_tree(self.start_mount_with_metrics(f"--set=client.cache.mode={CACHE_MODE}"), "tree")
+        names = map(str, itertools.count())
+
+        def is_walk_answered_by_mount():
+            fill_cache(cached / "d/f")
+            (remote / "d" / next(names)).mkdir()
+            initial_count = self.read_metrics()["requests_total"]
+            with run_as(ADA):
+                (cached / "d/f").stat()
+            request_count = self.read_metrics()["requests_total"] - initial_count
+            # The last form checks the directory's permission and reads its times in one call.
+            for path in (f"{cached}/d", f"{cached}/d/."):
+                (remote / "d" / next(names)).mkdir()
+                (cached / "d/f").stat()
+                self.assertEqual(os.stat(path).st_mtime_ns, (remote / "d").stat().st_mtime_ns)
+            return request_count == 0
+
+        self.wait_until(lambda: is_walk_answered_by_mount() == (CACHE_MODE == "leased" and has_stacks), timeout_seconds=120)
+        (remote / "d").chmod(0o700)
+        with run_as(ADA):
+            self.assert_errno(errno.EACCES, (cached / "d/f").stat)
 
 
 if __name__ == "__main__":

@@ -4,12 +4,10 @@ import concurrent.futures
 import errno
 import os
 import pathlib
-import socket
 import subprocess
 import sys
 import tempfile
 import time
-import urllib.request
 
 from mount_fixture import ROOT, TIMEOUT_SECONDS, run_tests
 from special_mounts import ThirdMountTest, abort_mount
@@ -101,28 +99,18 @@ class CommandTest(ThirdMountTest):
         self.assertEqual(os.listdir(project), [])
 
     def test_metrics_count_calls_and_requests(self):
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
-        directory = self.start_mount("-o", f"mount.metrics.port={port}")
-
-        def read_metrics():
-            opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-            with opener.open(f"http://127.0.0.1:{port}/metrics") as response:
-                lines = response.read().decode().splitlines()
-            samples = (line.removeprefix("spate_mount_").rsplit(" ", 1) for line in lines if line[0] != "#")
-            return {name: float(value) for name, value in samples}
-
+        directory = self.start_mount_with_metrics()
         (directory / "child").mkdir()
         self.assert_errno(errno.ENOTEMPTY, directory.rmdir)
-        metrics = read_metrics()
+        metrics = self.read_metrics()
         self.assertEqual(metrics['call_seconds_count{operation="mkdir"}'], 1)
         self.assertEqual(metrics['call_errors_total{errno="ENOTEMPTY",operation="rmdir"}'], 1)
         self.assertGreaterEqual(metrics["requests_total"], 2)
         self.assertGreater(metrics["token_expiry_timestamp_seconds"], time.time())
         with open(directory / "f", "wb", buffering=0) as writer:
-            self.wait_until(lambda: writer.write(b"x") and read_metrics()["unpublished_bytes"] > 0)
+            self.wait_until(lambda: writer.write(b"x") and self.read_metrics()["unpublished_bytes"] > 0)
             os.fsync(writer.fileno())
-            self.assertEqual(read_metrics()["unpublished_bytes"], 0)
+            self.assertEqual(self.read_metrics()["unpublished_bytes"], 0)
 
     def test_statfs_counts_entries(self):
         for index in range(10):

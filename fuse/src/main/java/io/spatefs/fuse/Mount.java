@@ -42,6 +42,7 @@ import io.spatefs.fuse.name.InodePruner;
 import io.spatefs.fuse.name.ListedEntries;
 import io.spatefs.fuse.name.MetadataReader;
 import io.spatefs.fuse.name.NamespaceCallbacks;
+import io.spatefs.fuse.name.RecentDirectoryStats;
 import io.spatefs.fuse.name.Removals;
 import io.spatefs.fuse.name.XattrCallbacks;
 import io.spatefs.fuse.page.MappableFiles;
@@ -157,7 +158,8 @@ final class Mount {
     contents.getClient().getCache().addListener(kernelCache);
     Removals removals = new Removals();
     MetadataReader metadata =
-        new MetadataReader(identities, inodes, requests, statReplies, directoryMoves);
+        new MetadataReader(
+            identities, inodes, requests, statReplies, directoryMoves, new RecentDirectoryStats());
     EntryReplies entryReplies =
         new EntryReplies(
             inodes,

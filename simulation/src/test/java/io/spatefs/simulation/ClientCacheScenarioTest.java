@@ -261,6 +261,9 @@ class ClientCacheScenarioTest {
 
   @Test
   void combinesTheFragmentsOfSplitDirectory() {
+    long directoryId = scenario.findStoredEntry(directory).orElseThrow().getId();
+    mount.loadCache(Requests.getChildChangeTime(directory));
+    assertThat(mount.cache().isKnownSplit(directoryId)).isFalse();
     for (int batch = 0;
         !Fragments.isSplit(scenario.findStoredEntry(directory).orElseThrow());
         batch++) {
@@ -272,6 +275,7 @@ class ClientCacheScenarioTest {
     mount.loadCache(Requests.getChildChangeTime(directory));
     mount.loadCache(Requests.list(directory, 1_000));
 
+    assertThat(mount.cache().isKnownSplit(directoryId)).isTrue();
     assertCachedTimeIsExact();
     assertThat(mount.requireHit(Requests.list(directory, 1_000)).getPage())
         .isEqualTo(scenario.first.runOperation(Requests.list(directory, 1_000)).getPage());

@@ -22,7 +22,7 @@ final class CachedDirectory {
   final NavigableMap<ByteString, CachedEntry> entries = new TreeMap<>(NameRanges.ORDER);
 
   /** Empty unless the directory is known to be split. */
-  List<Integer> fragmentPartitions = List.of();
+  volatile List<Integer> fragmentPartitions = List.of();
 
   /** The part of {@link CopyTable}'s total that this directory accounts for. */
   long accountedBytes;

@@ -97,6 +97,14 @@ public final class MetadataCache {
     return leased ? CacheMode.LEASED : CacheMode.OFF;
   }
 
+  /**
+   * Returns whether a read of the directory's time is known to take a request for each fragment.
+   */
+  public boolean isKnownSplit(long directoryId) {
+    CachedDirectory directory = copies.findDirectory(directoryId);
+    return directory != null && directory.isSplit();
+  }
+
   public CacheStatistics getStatistics() {
     return new CacheStatistics(
         hitCount.sum(),

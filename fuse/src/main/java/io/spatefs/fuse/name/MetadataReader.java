@@ -26,11 +26,12 @@ public record MetadataReader(
     InodeTable inodes,
     InodeRequests requests,
     StatReplies statReplies,
-    DirectoryMoves directoryMoves) {
+    DirectoryMoves directoryMoves,
+    RecentDirectoryStats recentStats) {
   /** A search needs a handle that is newer than the oldest records of moves. */
   private static final Duration MAX_HANDLE_AGE = Duration.ofMinutes(1);
 
-  /** {@code answer} is null if the inode is deleted or lost. */
+  /** {@code answer} is null if the kernel must not cache {@code stat}. */
   record CurrentStat(Stat stat, @Nullable CacheAnswer answer) {}
 
   /** Returns the entry at {@code link}. Only an answer from the cache can be {@code NOT_FOUND}. */
@@ -146,6 +147,10 @@ public record MetadataReader(
     if (cached != null) {
       return cached;
     }
+    Stat recent = findStatForPermissionCheck(thread, inode);
+    if (recent != null) {
+      return new CurrentStat(recent, null);
+    }
     try {
       return describeDirectory(
           inode,
@@ -157,9 +162,24 @@ public record MetadataReader(
     }
   }
 
+  /**
+   * The result is current except for its times. Those of a split directory would take a request to
+   * each fragment, so no path walk refreshes them.
+   */
+  private @Nullable Stat findStatForPermissionCheck(CallingThread thread, Inode directory)
+      throws IOException {
+    if (adoptCachedEntry(thread, directory) == null) {
+      return null;
+    }
+    boolean split = requests.client().client().getCache().isKnownSplit(directory.getId());
+    Stat recent = recentStats.findStat(directory.getAttributes(), /* anyAge= */ split);
+    return recent != null && thread.isCheckingPermission() ? recent : null;
+  }
+
   /** In POSIX, adding or removing a child changes a directory's times. */
   private CurrentStat describeDirectory(Inode directory, CacheAnswer times) {
-    return new CurrentStat(
-        statReplies.createStat(directory, DirectoryTimes.decode(times.getReply())), times);
+    Stat stat = statReplies.createStat(directory, DirectoryTimes.decode(times.getReply()));
+    recentStats.putStat(FileSnapshot.decode(times.getReply()).attributes(), stat);
+    return new CurrentStat(stat, times);
   }
 }
