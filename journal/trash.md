@@ -56,6 +56,52 @@ The store writes at least 30% more bytes, far more than I had guessed: a row is 
 | Burst to 100,000 ops/s: worst-window p99, ms | 144 / 208, 15 / 38, 15 / 45 | 18 / 39, 21 / 50, 15 / 40 |
 | Its CPU per operation, µs | 212, 196, 188 | 217, 210, 189 |
 
-**The goal is missed:** the saturated rate fell by 11%, and an operation there costs 22% more, half of it in the store. The cause has not been profiled.
+**The goal is missed:** the saturated rate fell by 11%, and an operation there costs 22% more, half of it in the store.
 
-Not tried: one row for all children that a commit reclaims in a directory, which would store their `Deletion` and their key prefix once.
+## Where that cost is
+
+The store's logs of two runs of 364,000 operations give the rows. The trash adds no commit and no message.
+
+| Per operation | No trash: rows; bytes | Trash |
+|---|---|---|
+| Entries, written and deleted | 0.46; 25 | The same |
+| Outcomes, child change times and pending records | 0.69; 47 | The same |
+| Headers | 12.5 | 15.8 |
+| Trash rows, of 138 bytes | | 0.118; 16.3 |
+| Queue records | | 0.018; 4.1 |
+
+That is 12% more rows and 28% more bytes, but **the rows that stay double**: `pipeline` deletes most of its entries, and compaction used to drop those at its first pass.
+A namenode's loop spends 2.5% in the trash's code, and under 1% more on the header.
+
+Those logs were replayed through one replica's `RowDatabase`, repeatedly with new ids, with a checkpoint every 16 MiB. The figures are CPU time in ns per operation since the start, from single runs on a shared machine.
+
+| Files in level 0 that start a compaction | Applying | Flushes | Compaction after 4, 8 and 12 million operations |
+|---|---|---|---|
+| 8, no trash | 880 | 370 | 350, 650 |
+| 8 | 1,050 to 1,200 | 470 to 530 | 580 to 630, 1,120 to 1,160, 1,180 |
+| 8, and 32 for outcomes | 1,070 | 480 | 520, 960, 1,150 |
+| **16** | 1,060 | 480 | 390, then about 620 and 800 with 32 for outcomes |
+| 16, no trash | 860 | 340 | 270, 380 |
+| 24, with Zstandard's level 1 and a base level of 256 MiB | 950 | 460 | 110, 520, 690 |
+
+A flush is only about 2 MB, so eight of them rewrote a level of up to 128 MiB. Sixteen save about a third of the compaction, and a scan merges eight such files on average instead of four.
+More would mostly slow the scans and the lookups of outcomes, which have no filter. A base level of 32 MiB changed nothing.
+
+So the trash costs a replica about 1 µs per operation, not 3. The rest of the 9 µs above was probably the window: by these byte rates, the 8 s of saturation had each shard's second compaction with the trash, and ended before it without.
+
+One build with the new threshold then alternated `trash.enabled` on 32 cores, each time on a new cluster: `spate bench run pipeline --warmup 10s --duration 22s`.
+
+| | Without the trash | With it |
+|---|---|---|
+| Core-seconds that the host withheld | 308, 50, 127 | 13, 37, 139 |
+| Saturated, thousand ops/s | 140, 277, 211 | 266, 278, 260 |
+| Namenodes' CPU per operation, µs | 92, 55, 63 | 50, 50, 52 |
+| The store's | 21.0, 14.6, 16.6 | 19.3, 19.6, 17.5 |
+
+**These runs neither show nor exclude a loss of 5%.** The only pair with similar steal is the second, where the rates are equal and the store needs 5 µs more, of 73 for all servers. By the profiles, the trash costs 6 to 9% of the servers' CPU time.
+
+| Not built | Why |
+|---|---|
+| One row for all children that a commit reclaims in a directory | A task would write about 7 rows instead of 14, since its directories and single deletes keep theirs. Every restore or purge of a child would rewrite that row under one lock |
+| Leaving a deleted tree's entries in place until its expiry | The delete would be cheaper than without a trash, but hard links, open files, entry counts and `fsck` all assume that reclamation follows |
+| A column family with tiered compaction for the trash | A third table in both stores, in backups and in every tool that scans |
