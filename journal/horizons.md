@@ -72,6 +72,24 @@ A 2 ms round trip, no CPU limit, 70% stats and 30% creates. "Renewals" is eca71b
 The cap has a price: a write waits one and a half intervals, and the interval grows with the fleet. The simulator's coordinators are free, though. Real ones with four cores were 60% busy with the renewals of 40 instances.
 Sending a mutation's two queries back to back, and then waiting two intervals, keeps the cap. On paper it saves only 2 of 23 ms with 200 instances, and loses whenever the commit hides the second query. It was not built.
 
+## Rounds per round trip
+
+The cap ignores what a round can gain. With a 2 ms round trip, ten busy instances and ten busy clients each had four rounds in flight, and every coordinator answered at its cap at a quarter of the peak rate.
+Those answers are most of the packets of a machine that runs both a coordinator and a store node, and nothing slowed them when that machine fell behind.
+A reader now spaces its rounds by a fraction of their measured round trip. Simulated as above, at 60,000 operations/s:
+
+| Instances, clients | Rounds per round trip | Queries/s per coordinator: instances, clients | Read | Write |
+|---|---|---|---|---|
+| 10, 10 | No limit | 9,100, 9,300 | 2.9 / 4.0 | 8.2 / 10.6 |
+| | **2** | 5,500, 5,600 | 3.0 / 4.3 | 8.5 / 10.9 |
+| | 1 | 2,800, 2,800 | 3.6 / 5.4 | 9.5 / 12.5 |
+| 40, 12 | No limit | 8,500, 10,000 | 2.9 / 4.1 | 9.4 / 13.2 |
+| | **2** | 8,500, 6,700 | 3.0 / 4.3 | 9.3 / 13.3 |
+| | 1 | 9,100, 3,400 | 3.6 / 5.4 | 9.2 / 13.0 |
+
+Two save 18 to 40% for 0.1 ms per read, and the rate halves again if load doubles the round trip. One saves more, but a read then loses a third of what its parallel query gained.
+On loopback the announced interval is the longer one. A lower `coordinator.query.rate` also cuts the queries, but it delays the writes of a large fleet even when the coordinators are idle.
+
 ## The cost of a query, and of an idle coordinator
 
 These figures are from four cores of an overloaded machine, with two instances, so the counts of wake-ups are more reliable than the CPU times.

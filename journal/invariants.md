@@ -97,6 +97,7 @@ It **covers** another if it has reached all of that one's counters, and its time
 - An instance sends no horizon from the start of its generation, a drop or a takeover's broadcast that it does not cover, until its next confirmation.
 - The counter of a silent or restarted coordinator first stops covering. It is omitted, or replaced, only after a later renewal.
 - Everything that waits in a process shares one query. Each coordinator announces the interval that holds the instances' queries to `coordinator.query.rate`, and another for the clients'.
+  A process also sends at most two rounds per round trip, so slow coordinators get fewer.
   A mutation waits about one and a half intervals. By default one is 1 ms per 15 busy instances, so raise that rate for a large fleet if the coordinators have CPU time to spare.
 - A direct client is busy from `client.busy.rate` reads per second. If the clients' interval exceeds 1 ms, that rate grows in proportion.
 - A request gets a retryable refusal after 2 s, or when 32 MiB are held.

@@ -15,8 +15,10 @@ import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,6 +110,26 @@ class HorizonServiceTest {
     assertThat(messageCounts.values())
         .allMatch(count -> count < MAX_QUERY_RATE * 1.1 + periodicRenewalCount)
         .anyMatch(count -> count > MAX_QUERY_RATE * 0.9);
+  }
+
+  @Test
+  void busyInstanceSendsTwoRoundsPerRoundTrip() {
+    ControlPlane uncapped = new ControlPlane(1, ControlPlane.createSettings(1));
+    RawSender client = new RawSender(uncapped, new GatedHolder(uncapped.holders.getFirst()));
+    client.process.scheduleRepeating(Duration.ofNanos(100_000), client::sendRequest);
+    uncapped.runForMillis(1_000);
+    Set<Long> rounds = new HashSet<>();
+    uncapped.network.setInterceptor(
+        (_, envelope) -> {
+          if (envelope.hasHorizonQuery()) {
+            rounds.add(envelope.getCallId());
+          }
+          return false;
+        });
+    uncapped.runForMillis(1_000);
+
+    // The mean round trip is 2 ms, and a round lasts for the slower of two.
+    assertThat(rounds.size()).isBetween(700, 1_100);
   }
 
   /** Returns the first coordinator's answer, or the default instance if it gives none. */
