@@ -47,6 +47,7 @@ The assigner gives each instance an **outlier score**, and **ejects** it at 1: t
 
 - Its partitions are taken over at once, because handoffs would queue behind its backlog.
 - Probation lasts 5 s, and doubles up to 40 s with each ejection on the same host within 15 minutes. New instances avoid that host for twelve times as long.
+- If a partition is taken over twice within 5 s, its owner is not ejected for its delay during the next 5 s: that delay is [the partition's backlog](whole-site.md#a-backlog-that-ejected-each-owner).
   They also prefer hosts with little CPU steal, which invokers read from `/proc/stat`. An invoker whose start fails is chosen last for a minute, and `spate status` names it.
 - An instance that has not been replaced by then is readmitted gradually. An isolated one stays out until it is reconnected.
 - At most half of the fleet is on probation. A slow instance is ejected only if the others have **headroom**: their loops would stay below 60% busy, or below 80% if the fleet then lacks no more than a tenth of its size, or one instance.

@@ -12,6 +12,7 @@ import io.spatefs.protocol.wire.InstanceState;
 import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
@@ -24,6 +25,7 @@ class FleetTest {
   private static final Settings SETTINGS = ControlPlane.createSettings(5);
 
   private ControlPlane plane = new ControlPlane(1, SETTINGS);
+  private final Set<Long> ejectedIds = new HashSet<>();
 
   @Test
   void frozenInstanceLosesItsPartitionsAtOnceAndIsKilledAfterAMinute() {
@@ -180,6 +182,29 @@ class FleetTest {
     assertThat(Collections.frequency(plane.listOwnerIds(), slow.id)).isLessThan(10);
     plane.runForMillis(12_000);
     assertThat(Collections.frequency(plane.listOwnerIds(), slow.id)).isGreaterThan(42);
+  }
+
+  /** Each ejection would add a takeover to the wait of the same requests. */
+  @Test
+  void backlogThatFollowsAPartitionEjectsTwoOwnersPerProbation() {
+    plane = new ControlPlane(1, ControlPlane.createSettings(20));
+    plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
+    plane.runForMillis(2_000);
+
+    assertThat(countEjectionsByBacklog(5_000)).isEqualTo(2);
+    assertThat(countEjectionsByBacklog(3_000)).isEqualTo(4);
+  }
+
+  /** Delays whichever instance owns the first partition, and returns all ejections so far. */
+  private int countEjectionsByBacklog(int durationMillis) {
+    long endNanos = plane.scheduler.getNanos() + durationMillis * MILLISECOND;
+    while (plane.scheduler.getNanos() < endNanos) {
+      long ownerId = plane.listOwnerIds().getFirst();
+      plane.holders.forEach(holder -> holder.admissionDelayMillis = holder.id == ownerId ? 500 : 0);
+      plane.runForMillis(50);
+      ejectedIds.addAll(plane.listProbationIds());
+    }
+    return ejectedIds.size();
   }
 
   @Test
