@@ -1,9 +1,19 @@
 package io.spatefs.gateway;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
+import com.google.common.collect.Comparators;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslHandler;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.SourceOpener;
@@ -14,25 +24,34 @@ import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
-/** A stateless WebHDFS server, with a virtual thread per request. */
+/** A stateless WebHDFS server, with a virtual thread per connection. */
 public final class Gateway implements AutoCloseable {
-  private static final int BACKLOG = 1024;
+  private static final int MAX_CONNECTION_COUNT = 4096;
+
+  /** Also ends a connection that is idle between requests. */
+  private static final Duration MAX_HEADER_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A request line holds up to two escaped paths and a token. */
+  private static final HttpDecoderConfig LIMITS =
+      new HttpDecoderConfig()
+          .setMaxInitialLineLength(256 << 10)
+          .setMaxHeaderSize(128 << 10)
+          .setMaxChunkSize(64 << 10);
 
   private final UserClients clients;
-  private final HttpServer server;
+  private final EventLoopGroup eventLoops;
+  private final int port;
   private final String clientScheme;
-  private final IdleTimeout idleTimeout;
-
-  static {
-    // The headers and the body are separate writes, which Nagle's algorithm delays by 40 ms.
-    System.getProperties().putIfAbsent("sun.net.httpserver.nodelay", "true");
-    System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "4096");
-    System.getProperties().putIfAbsent("sun.net.httpserver.maxIdleConnections", "4096");
-  }
+  private final Duration bodyTimeout;
+  private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
 
   /**
    * Starts serving, over TLS unless {@code tlsContext} is null.
@@ -49,41 +68,76 @@ public final class Gateway implements AutoCloseable {
       Function<Principal, SourceOpener> sourceOpeners)
       throws IOException {
     this.clientScheme = clientScheme;
-    idleTimeout = new IdleTimeout(settings.getDuration(Setting.CONTENT_LEASE_TIMEOUT));
+    bodyTimeout = settings.getDuration(Setting.CONTENT_LEASE_TIMEOUT);
     clients = new UserClients(settings, sourceOpeners);
-    try {
-      server =
-          tlsContext == null
-              ? HttpServer.create(address, BACKLOG)
-              : HttpsServer.create(address, BACKLOG);
-    } catch (IOException e) {
-      clients.close();
-      throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+    eventLoops = new MultiThreadIoEventLoopGroup(NioIoHandler.newFactory());
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel, tlsContext);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
     }
-    if (server instanceof HttpsServer secureServer) {
-      secureServer.setHttpsConfigurator(new HttpsConfigurator(tlsContext));
-    }
-    server.setExecutor(Thread::startVirtualThread);
-    server.createContext("/", this::handleExchange);
-    server.start();
+    port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
   }
 
   public int getPort() {
-    return server.getAddress().getPort();
+    return port;
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     clients.close();
   }
 
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    WebHdfsResponse response = new WebHdfsResponse(exchange);
+  private void acceptConnection(Channel channel, @Nullable SSLContext tlsContext) {
+    if (!connectionPermits.tryAcquire()) {
+      channel.close();
+      return;
+    }
+    channel.closeFuture().addListener(_ -> connectionPermits.release());
+    if (tlsContext != null) {
+      SSLEngine engine = tlsContext.createSSLEngine();
+      engine.setUseClientMode(false);
+      channel.pipeline().addLast(new SslHandler(engine));
+    }
+    HttpConnection connection = new HttpConnection(channel, bodyTimeout);
+    channel.pipeline().addLast(new HttpServerCodec(LIMITS), connection);
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            while (serveRequest(connection)) {}
+            // Closing with unread bytes would reset the connection before the reply is read.
+            connection.getRequestBody().transferTo(OutputStream.nullOutputStream());
+          } catch (IOException e) {
+            // The client has gone, or must see an incomplete body.
+          } finally {
+            channel.close();
+          }
+        });
+  }
+
+  /** Returns whether another request may follow. */
+  private boolean serveRequest(HttpConnection connection) throws IOException {
+    HttpRequest head = connection.readRequest(Comparators.min(MAX_HEADER_TIMEOUT, bodyTimeout));
+    WebHdfsResponse response = new WebHdfsResponse(head, connection);
     try {
-      ServerStreams.checkFraming(exchange);
-      idleTimeout.guardBodies(exchange);
-      WebHdfsRequest request = new WebHdfsRequest(exchange, clientScheme);
+      WebHdfsRequest request = new WebHdfsRequest(head, connection.getRequestBody(), clientScheme);
+      response.sendContinueIfExpected();
       String token = request.getToken();
       try (UserClients.UserClient client = clients.borrowClient(token)) {
         executeAsUser(request, response, client, IdempotencyKey.parseHeader(request, token));
@@ -91,8 +145,8 @@ public final class Gateway implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       response.sendError(e);
     }
-    // Not in a finally block: closing would mark a truncated chunked body as complete.
-    exchange.close();
+    // Not in a finally block: this would mark a truncated chunked body as complete.
+    return response.finish();
   }
 
   private static void executeAsUser(
@@ -124,8 +178,6 @@ public final class Gateway implements AutoCloseable {
       if (e.getStatus() == Status.PERMISSION_DENIED) {
         client.verifyToken();
       }
-      // Most clients read the error only after they have sent the whole body.
-      request.getBody().transferTo(OutputStream.nullOutputStream());
       throw e;
     }
   }

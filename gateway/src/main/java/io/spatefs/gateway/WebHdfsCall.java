@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.HexFormat;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -26,6 +27,24 @@ import java.util.OptionalInt;
 /** Executes one authenticated request. */
 final class WebHdfsCall {
   private static final int READ_AHEAD_BYTES = 128 << 10;
+
+  /** The checksum type is CRC-32C. The sizes of packets and buffers are Hadoop's defaults. */
+  private static final Map<String, Object> SERVER_DEFAULTS =
+      Map.of(
+          "blockSize",
+          HdfsReader.BLOCK_SIZE,
+          "replication",
+          1,
+          "trashInterval",
+          0,
+          "checksumType",
+          2,
+          "bytesPerChecksum",
+          512,
+          "writePacketSize",
+          65536,
+          "fileBufferSize",
+          4096);
 
   private final WebHdfsRequest request;
   private final WebHdfsResponse response;
@@ -63,6 +82,9 @@ final class WebHdfsCall {
           response.sendJson("Path", operations.getHomeDirectory().toString());
       case "GET GETTRASHROOT" -> response.sendJson("Path", operations.getTrashRoot().toString());
       case "GET GETFILECHECKSUM" -> sendChecksum();
+      case "GET GETFILEBLOCKLOCATIONS" -> sendBlockLocations();
+      // With a trashInterval of 0, Hadoop's shell applies its own fs.trash.interval.
+      case "GET GETSERVERDEFAULTS" -> response.sendJson("FsServerDefaults", SERVER_DEFAULTS);
       case "GET GETACLSTATUS" ->
           response.sendJson("AclStatus", Acls.createStatus(client.stat(path.toString())));
       case "GET CHECKACCESS" -> {
@@ -144,6 +166,28 @@ final class WebHdfsCall {
     response.sendJson(
         "FileChecksum",
         Map.of("algorithm", algorithm, "bytes", bytes, "length", bytes.length() / 2));
+  }
+
+  /** Like {@code spate://}, reports a file as one block that is on no particular host. */
+  private void sendBlockLocations() throws IOException {
+    long offset = request.getLong("offset", 0, 0);
+    request.getLong("length", 0, 0);
+    long size =
+        FileStatusJson.fromEntry(new ListedEntry("", client.stat(path.toString()))).length();
+    Map<String, Object> block =
+        Map.of(
+            "offset",
+            0,
+            "length",
+            size,
+            "corrupt",
+            false,
+            "hosts",
+            List.of("localhost"),
+            "names",
+            List.of("localhost:9866"));
+    response.sendJson(
+        "BlockLocations", Map.of("BlockLocation", offset < size ? List.of(block) : List.of()));
   }
 
   private void renameEntry() throws IOException {

@@ -1,10 +1,11 @@
 package io.spatefs.gateway;
 
 import com.google.common.primitives.Longs;
-import com.sun.net.httpserver.HttpExchange;
+import io.netty.handler.codec.http.HttpRequest;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
 import java.io.InputStream;
+import java.net.ProtocolException;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -26,7 +27,9 @@ final class WebHdfsRequest {
   private static final Pattern BEARER = Pattern.compile("(?i)Bearer +(\\S+)");
   private static final Pattern FORWARDED_HTTPS = Pattern.compile("(?i)(^|[;, ])proto=\"?https");
 
-  private final HttpExchange exchange;
+  private final HttpRequest head;
+  private final URI uri;
+  private final InputStream body;
   private final String clientScheme;
   private final SpatePath path;
   private final CRC32C bodyChecksum = new CRC32C();
@@ -34,10 +37,20 @@ final class WebHdfsRequest {
   /** By lower-case name: WebHDFS ignores the case of names. */
   private final Map<String, String> parameters = new HashMap<>();
 
-  WebHdfsRequest(HttpExchange exchange, String clientScheme) {
+  WebHdfsRequest(HttpRequest head, InputStream body, String clientScheme) throws ProtocolException {
+    if (head.decoderResult().isFailure()) {
+      throw new ProtocolException(
+          "the request's headers are malformed: " + head.decoderResult().cause().getMessage());
+    }
+    String coding = String.join(",", head.headers().getAll("Transfer-Encoding"));
+    if (head.headers().contains("Transfer-Encoding") && !coding.equalsIgnoreCase("chunked")) {
+      throw new ProtocolException("Transfer-Encoding is '" + coding + "'; expected chunked");
+    }
+    this.head = head;
+    this.body = new CheckedInputStream(body, bodyChecksum);
     this.clientScheme = clientScheme;
-    this.exchange = exchange;
-    String rawPath = exchange.getRequestURI().getRawPath() + "/";
+    uri = URI.create(head.uri());
+    String rawPath = uri.getRawPath() + "/";
     if (!rawPath.startsWith(PATH_PREFIX + "/")) {
       throw new IllegalArgumentException("the URL path must start with " + PATH_PREFIX);
     }
@@ -45,8 +58,7 @@ final class WebHdfsRequest {
     path =
         SpatePath.parse(
             decodeComponent(rawPath.substring(PATH_PREFIX.length()).replace("+", "%2B")));
-    for (String pair :
-        Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "").split("&")) {
+    for (String pair : Objects.requireNonNullElse(uri.getRawQuery(), "").split("&")) {
       String[] fields = pair.split("=", 2);
       if (fields.length == 2 && !fields[1].isEmpty()) {
         parameters.put(
@@ -61,7 +73,7 @@ final class WebHdfsRequest {
 
   /** Returns the method and the operation, such as {@code GET OPEN}. */
   String getOperation() {
-    return exchange.getRequestMethod() + " " + getString("op").toUpperCase(Locale.ROOT);
+    return head.method() + " " + getString("op").toUpperCase(Locale.ROOT);
   }
 
   String getToken() {
@@ -85,7 +97,7 @@ final class WebHdfsRequest {
   }
 
   @Nullable String findHeader(String name) {
-    return exchange.getRequestHeaders().getFirst(name);
+    return head.headers().get(name);
   }
 
   /** Hadoop's client has Java's default User-Agent, and adds buffersize to each OPEN. */
@@ -129,7 +141,7 @@ final class WebHdfsRequest {
   }
 
   InputStream getBody() {
-    return new CheckedInputStream(exchange.getRequestBody(), bodyChecksum);
+    return body;
   }
 
   /** Returns a hash of the bytes of the body that have been read, which is never 0. */
@@ -151,7 +163,6 @@ final class WebHdfsRequest {
     if (host == null) {
       throw new IllegalArgumentException("the header Host is missing");
     }
-    URI uri = exchange.getRequestURI();
     String forwarded = findHeader("Forwarded") + ";proto=" + findHeader("X-Forwarded-Proto");
     return (FORWARDED_HTTPS.matcher(forwarded).find() ? "https" : clientScheme)
         + "://"

@@ -5,7 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.sun.net.httpserver.HttpExchange;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.spatefs.client.OutcomeUnknownException;
 import io.spatefs.client.SpateException;
 import io.spatefs.protocol.wire.Status;
@@ -14,6 +23,8 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.ProtocolException;
+import java.time.Instant;
+import java.util.Date;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -36,25 +47,46 @@ final class WebHdfsResponse {
   private static final Pattern LENGTH_IGNORING_USER_AGENT =
       Pattern.compile("(?i)python-(requests|urllib)|^Java/");
 
-  private static final long CHUNKED = 0;
-  private static final long NO_BODY = -1;
+  private static final long UNKNOWN_LENGTH = -1;
 
-  private final HttpExchange exchange;
+  private final HttpRequest request;
+  private final HttpConnection connection;
+  private final HttpResponse response =
+      new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+  private final HttpHeaders headers = response.headers();
+  private boolean keepAlive;
+  private boolean started;
 
   private record ErrorType(int statusCode, String className) {}
 
-  WebHdfsResponse(HttpExchange exchange) {
-    this.exchange = exchange;
-    exchange.getResponseHeaders().set("Cache-Control", "no-store");
-    exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+  WebHdfsResponse(HttpRequest request, HttpConnection connection) {
+    this.request = request;
+    this.connection = connection;
+    keepAlive = supportsChunks() && HttpUtil.isKeepAlive(request);
+    headers.set("Date", Date.from(Instant.now()));
+    headers.set("Cache-Control", "no-store");
+    headers.set("X-Content-Type-Options", "nosniff");
+  }
+
+  void sendContinueIfExpected() throws IOException {
+    if (HttpUtil.is100ContinueExpected(request)) {
+      connection.send(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  /** Completes the body, and returns whether the connection stays open. */
+  boolean finish() throws IOException {
+    connection.send(LastHttpContent.EMPTY_LAST_CONTENT);
+    return keepAlive;
   }
 
   void sendEmpty(int statusCode) throws IOException {
-    exchange.sendResponseHeaders(statusCode, NO_BODY);
+    sendHeaders(statusCode, 0);
   }
 
   void sendRedirect(String url) throws IOException {
-    exchange.getResponseHeaders().set("Location", url);
+    headers.set("Location", url);
     sendEmpty(307);
   }
 
@@ -70,42 +102,40 @@ final class WebHdfsResponse {
   /** Serializes the iterators in {@code value} as they advance. */
   void streamJson(String key, Object value) throws IOException {
     MAPPER.writeValue(
-        startBody(HttpURLConnection.HTTP_OK, "application/json", CHUNKED), Map.of(key, value));
+        startBody(HttpURLConnection.HTTP_OK, "application/json", UNKNOWN_LENGTH),
+        Map.of(key, value));
   }
 
   OutputStream startDownload(long length, boolean needsLength) throws IOException {
     // Only a length protects an HTTP/2 client of a proxy that completes a truncated chunked body.
-    long framing = !needsLength && needsChunks() ? CHUNKED : length;
-    return startBody(
-        HttpURLConnection.HTTP_OK, "application/octet-stream", length == 0 ? NO_BODY : framing);
+    long framing = !needsLength && needsChunks() ? UNKNOWN_LENGTH : length;
+    return startBody(HttpURLConnection.HTTP_OK, "application/octet-stream", framing);
   }
 
   private boolean needsChunks() {
-    String userAgent = exchange.getRequestHeaders().getFirst("User-Agent");
-    return exchange.getProtocol().equals("HTTP/1.1")
+    String userAgent = request.headers().get("User-Agent");
+    return supportsChunks()
         && userAgent != null
         && LENGTH_IGNORING_USER_AGENT.matcher(userAgent).find();
   }
 
   /** If the body has started, throws so that the connection ends without completing it. */
   void sendError(Exception error) throws IOException {
-    if (exchange.getResponseCode() != -1) {
+    if (started) {
       throw new IOException("the reply failed midway", error);
     }
     ErrorType type = classifyError(error);
     String message = String.valueOf(error.getMessage());
     switch (type.statusCode) {
-      case HttpURLConnection.HTTP_UNAUTHORIZED ->
-          exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-      case HttpURLConnection.HTTP_UNAVAILABLE ->
-          exchange.getResponseHeaders().set("Retry-After", "1");
+      case HttpURLConnection.HTTP_UNAUTHORIZED -> headers.set("WWW-Authenticate", "Bearer");
+      case HttpURLConnection.HTTP_UNAVAILABLE -> headers.set("Retry-After", "1");
       // python-hdfs recognizes the error by these words.
       case HttpURLConnection.HTTP_NOT_FOUND -> message = "File does not exist: " + message;
       case HttpURLConnection.HTTP_INTERNAL_ERROR -> LOGGER.warn("a request failed", error);
       default -> {}
     }
     if (error instanceof ProtocolException) {
-      exchange.getResponseHeaders().set("Connection", "close");
+      keepAlive = false;
     }
     String simpleName = type.className.substring(type.className.lastIndexOf('.') + 1);
     sendJson(
@@ -113,15 +143,28 @@ final class WebHdfsResponse {
         Map.of(
             "RemoteException",
             Map.of("exception", simpleName, "javaClassName", type.className, "message", message)));
-    // Closing the exchange discards this if the rest of the request cannot be read.
-    exchange.getResponseBody().flush();
   }
 
   private OutputStream startBody(int statusCode, String contentType, long length)
       throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", contentType);
-    exchange.sendResponseHeaders(statusCode, length);
-    return exchange.getResponseBody();
+    headers.set("Content-Type", contentType);
+    sendHeaders(statusCode, length);
+    return connection.getResponseBody();
+  }
+
+  private void sendHeaders(int statusCode, long length) throws IOException {
+    if (length != UNKNOWN_LENGTH) {
+      headers.set("Content-Length", length);
+    } else if (supportsChunks()) {
+      headers.set("Transfer-Encoding", "chunked");
+    }
+    HttpUtil.setKeepAlive(response, keepAlive);
+    started = true;
+    connection.send(response.setStatus(HttpResponseStatus.valueOf(statusCode)));
+  }
+
+  private boolean supportsChunks() {
+    return request.protocolVersion().equals(HttpVersion.HTTP_1_1);
   }
 
   private ErrorType classifyError(Exception error) {
@@ -143,7 +186,7 @@ final class WebHdfsResponse {
           new ErrorType(400, "java.lang.IllegalArgumentException");
       case NOT_FOUND, ID_MISMATCH -> new ErrorType(404, "java.io.FileNotFoundException");
       case NOT_DIRECTORY ->
-          exchange.getRequestMethod().equals("GET")
+          request.method().equals(HttpMethod.GET)
               ? classifyStatus(Status.NOT_FOUND)
               : new ErrorType(403, "org.apache.hadoop.fs.ParentNotDirectoryException");
       case IS_DIRECTORY -> new ErrorType(403, "org.apache.hadoop.fs.PathIsDirectoryException");

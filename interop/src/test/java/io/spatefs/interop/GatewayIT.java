@@ -315,6 +315,82 @@ class GatewayIT {
     assertThat(first.readFile(path)).isEqualTo("a".getBytes(UTF_8));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Idempot"})
+  void closesConnectionThatStallsInItsHeaders(String lastHeaders) throws IOException {
+    String url = cluster.getGatewayUrl(2, "--set=content.lease.timeout=1s");
+    try (Socket socket = startRawRequest(url, "DELETE", "DELETE", lastHeaders)) {
+      socket.setSoTimeout(20_000);
+      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+    }
+    assertThat(first.readFile(path)).isEqualTo("a".getBytes(UTF_8));
+  }
+
+  @Test
+  void servesRequestThatIsPipelinedAfterChunkedUpload() throws IOException {
+    String requests =
+        "Transfer-Encoding: chunked\r\n\r\n2\r\nbc\r\n0\r\n\r\n"
+            + "GET /webhdfs/v1%s?op=OPEN&delegation=%s HTTP/1.1\r\nConnection: close\r\n\r\n"
+                .formatted(path, first.token());
+    try (Socket socket = startRawRequest(first.rootUrl(), "POST", "APPEND", requests)) {
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).endsWith("\r\nabc");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Transfer-Encoding: gzip",
+        "Transfer-Encoding: gzip, chunked",
+        "Transfer-Encoding: ",
+        "Transfer-Encoding: chunked\r\nContent-Length: 1",
+        "Content-Length: 0\r\nContent-Length: 5",
+        "Content-Length: -1"
+      })
+  void refusesUploadWithAmbiguousLength(String headers) throws IOException {
+    assertThat(sendRawRequest("PUT", "CREATE&overwrite=true", headers + "\r\n\r\n0\r\n\r\n"))
+        .startsWith("HTTP/1.1 400 ");
+    assertThat(first.readFile(path)).isEqualTo("a".getBytes(UTF_8));
+  }
+
+  @Test
+  void reportsErrorAfterLongUpload() throws IOException {
+    assertThat(first.sendRequest("PUT", path + "/f?op=CREATE", null, new byte[20 << 20]))
+        .startsWith("403 ");
+  }
+
+  @Test
+  void servesHttps(@TempDir Path files) throws IOException {
+    String keyStore = files.resolve("keys.p12").toString();
+    TestCluster.runCommand(
+        Path.of(System.getProperty("java.home"), "bin/keytool").toString(),
+        "-genkeypair",
+        "-keyalg",
+        "EC",
+        "-dname",
+        "CN=localhost",
+        "-storepass",
+        "password",
+        "-keystore",
+        keyStore);
+    String url =
+        cluster
+            .startServer(
+                List.of(
+                    "env",
+                    "SPATE_KEY_STORE_PASSWORD=password",
+                    TestCluster.SPATE,
+                    "gateway",
+                    "--config=" + cluster.getOperatorConfig(),
+                    "--listen=127.0.0.1:0",
+                    "--key-store=" + keyStore))
+            .replace("serving ", "");
+    String content = "0123456789".repeat(300_000);
+    Path source = Files.writeString(files.resolve("source"), content);
+    runCurl("-k", "-T", source.toString(), url + path + "?op=CREATE&overwrite=true");
+    assertThat(runCurl("-k", url + path + "?op=OPEN")).isEqualTo(content);
+  }
+
   @Test
   void repeatsOutcomesOfOperationsThatChangedNothing() throws IOException {
     String mkdirs = directory + "?op=MKDIRS";

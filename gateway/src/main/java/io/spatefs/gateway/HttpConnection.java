@@ -1,0 +1,161 @@
+package io.spatefs.gateway;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives one thread blocking access to the messages of a channel, which must not read by itself. A
+ * read or write that times out closes the channel.
+ */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private final Channel channel;
+  private final Duration bodyTimeout;
+
+  /** Requests, the {@link BodyPart}s of each, and finally a {@link ProtocolException}. */
+  private final BlockingQueue<Object> received = new LinkedBlockingQueue<>();
+
+  private BodyPart part = new BodyPart(ByteBuffer.allocate(0), true);
+  private @Nullable ProtocolException failure;
+
+  private record BodyPart(ByteBuffer bytes, boolean last) {}
+
+  HttpConnection(Channel channel, Duration bodyTimeout) {
+    this.channel = channel;
+    this.bodyTimeout = bodyTimeout;
+  }
+
+  /** Skips the rest of the previous body. The caller must check the request's decoder result. */
+  HttpRequest readRequest(Duration headerTimeout) throws IOException {
+    getRequestBody().transferTo(OutputStream.nullOutputStream());
+    part = new BodyPart(ByteBuffer.allocate(0), false);
+    return (HttpRequest) takeMessage(headerTimeout);
+  }
+
+  InputStream getRequestBody() {
+    return new InputStream() {
+      @Override
+      public int read() throws IOException {
+        return awaitBytes() ? Byte.toUnsignedInt(part.bytes.get()) : -1;
+      }
+
+      @Override
+      public int read(byte[] buffer, int offset, int length) throws IOException {
+        if (length > 0 && !awaitBytes()) {
+          return -1;
+        }
+        int byteCount = Math.min(length, part.bytes.remaining());
+        part.bytes.get(buffer, offset, byteCount);
+        return byteCount;
+      }
+    };
+  }
+
+  OutputStream getResponseBody() {
+    return new OutputStream() {
+      @Override
+      public void write(int value) throws IOException {
+        write(new byte[] {(byte) value});
+      }
+
+      @Override
+      public void write(byte[] buffer, int offset, int length) throws IOException {
+        send(new DefaultHttpContent(Unpooled.wrappedBuffer(buffer, offset, length)));
+      }
+    };
+  }
+
+  /** Returns when the socket has accepted all of {@code message}. */
+  void send(HttpObject message) throws IOException {
+    ChannelFuture write = channel.writeAndFlush(message);
+    if (!write.awaitUninterruptibly(bodyTimeout.toMillis()) || !write.isSuccess()) {
+      channel.close().awaitUninterruptibly();
+      throw new IOException("the client has stopped receiving", write.cause());
+    }
+  }
+
+  private boolean awaitBytes() throws IOException {
+    while (!part.bytes.hasRemaining() && !part.last) {
+      part = (BodyPart) takeMessage(bodyTimeout);
+    }
+    return part.bytes.hasRemaining();
+  }
+
+  private Object takeMessage(Duration timeout) throws IOException {
+    if (failure == null) {
+      if (received.isEmpty()) {
+        channel.read();
+      }
+      switch (pollMessage(timeout)) {
+        case null -> {
+          channel.close().awaitUninterruptibly();
+          failure = new ProtocolException("the client has sent nothing for " + timeout);
+        }
+        case ProtocolException e -> failure = e;
+        case Object message -> {
+          return message;
+        }
+      }
+    }
+    throw failure;
+  }
+
+  private @Nullable Object pollMessage(Duration timeout) throws IOException {
+    try {
+      return received.poll(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException();
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (message instanceof HttpRequest) {
+      received.add(message);
+    }
+    if (message.decoderResult().isFailure()) {
+      exceptionCaught(context, message.decoderResult().cause());
+    } else if (message instanceof HttpContent content) {
+      ByteBuffer bytes = ByteBuffer.wrap(ByteBufUtil.getBytes(content.content()));
+      received.add(new BodyPart(bytes, content instanceof LastHttpContent));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    received.add(new ProtocolException("the request is malformed: " + cause.getMessage()));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
+      channelInactive(context);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    received.add(new ProtocolException("the connection has ended within the request"));
+  }
+}
