@@ -2,6 +2,7 @@ package io.spatefs.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -357,5 +358,15 @@ class PostgresSetupTest {
     String url = createDatabase("timeouts");
     postgres.executeSql("ALTER DATABASE timeouts SET statement_timeout = '1s'");
     assertClaimSucceeds(url, "PERFORM pg_sleep(1.1)");
+  }
+
+  @Test
+  void transactionTimeoutOfTheDatabaseEndsNoSession() throws IOException {
+    assumeTrue(
+        postgres.executeSql("SELECT FROM pg_settings WHERE name = 'transaction_timeout'"),
+        "transaction_timeout needs PostgreSQL 17");
+    String url = createDatabase("transactions");
+    postgres.executeSql("ALTER DATABASE transactions SET transaction_timeout = '1min'");
+    assertClaimSucceeds(url, "ASSERT current_setting('transaction_timeout') = '0'");
   }
 }

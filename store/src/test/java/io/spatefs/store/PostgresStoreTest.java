@@ -74,6 +74,29 @@ class PostgresStoreTest extends MetadataStoreConformance {
     assertThatThrownBy(() -> cut.readState(5000)).hasMessageContaining("no longer valid");
   }
 
+  /** PostgreSQL reports this with another SQL state than a snapshot whose file is gone. */
+  @Test
+  void cutExpiresIfItsSnapshotOutlivesTheExportingSession() {
+    try (StoreCut cut = cluster.getAdmin().openCut()) {
+      postgres.executeSql(
+          "SELECT lo_import('pg_snapshots/' || pg_export_snapshot(), 1); SELECT lo_export(1, 'pg_snapshots/F-1')");
+      postgres.executeSql(
+          "UPDATE spate_shard_0.cuts SET snapshot = 'F-1'; UPDATE spate_shard_1.cuts SET snapshot = 'F-1'");
+      assertThatThrownBy(() -> cut.readState(5000)).hasMessageContaining("no longer valid");
+    }
+  }
+
+  @Test
+  void cutDelaysVacuumOnlyWhileItIsOpen() {
+    String oldSnapshotSql =
+        "SELECT FROM pg_stat_activity WHERE state = 'idle in transaction' AND backend_xmin IS NOT NULL";
+    try (StoreCut _ = cluster.getAdmin().openCut()) {
+      assertThat(postgres.executeSql(oldSnapshotSql)).isTrue();
+    }
+    TestCluster.pollUntil(
+        "no session keeps a snapshot", () -> !postgres.executeSql(oldSnapshotSql));
+  }
+
   @Test
   void abandonedHoldLapsesAndInvalidatesItsCut() {
     getStore().claim(5001, 0, 1);

@@ -138,7 +138,17 @@ final class PostgresHost implements AutoCloseable {
   }
 
   Connection openConnection() throws SQLException {
-    return dataSource.getConnection();
+    Connection connection = dataSource.getConnection();
+    try {
+      // It would end the session of a cut. Earlier versions refuse it among the session's options.
+      if (connection.getMetaData().getDatabaseMajorVersion() >= 17) {
+        PostgresServer.executeSql(connection, "SET transaction_timeout = 0");
+      }
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
   }
 
   Progress getProgress() {

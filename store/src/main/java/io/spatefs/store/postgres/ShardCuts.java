@@ -40,8 +40,8 @@ final class ShardCuts {
       "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET idle_in_transaction_session_timeout = '5min'";
   private static final long MAX_CUT_INDEX = 1L << 59;
 
-  /** The SQL states of an unknown snapshot, which differ between versions of PostgreSQL. */
-  private static final Set<String> EXPIRED_STATES = Set.of("22023", "42704");
+  /** The SQL states of an unknown snapshot, which differ by version, and of an ended exporter. */
+  private static final Set<String> EXPIRED_STATES = Set.of("22023", "42704", "55000");
 
   private final ShardSchema schema;
   private final Map<Long, Connection> holds = new ConcurrentHashMap<>();
