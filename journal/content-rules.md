@@ -102,7 +102,7 @@ It renames each blob into `deletions-*` in `content.directory` and unlinks it th
 During a [backup](../docs/backup.md) or `fsck`, it collects only earlier garbage, and the files that were created after that began.
 
 A client **pins** each file before the open returns, so an open file stays readable while its client is suspended or cut off for up to `content.lease.timeout`.
-A pin costs one commit, which an empty or small file needs only on a mount, whose open files follow later versions. From the fourth open in quick succession, the client instead tells the collector to keep everything that is deleted from then on, and further opens cost none.
+A pin costs one commit, which an empty or small file needs only on a mount, whose open files follow later versions. From the fourth open in quick succession, the client instead tells the collector to keep everything that is deleted from then on, and further opens cost none. A mount does that from the first open if its previous series had four.
 It withdraws that within 0.3 s of its last open. If it dies before, the space of newly deleted files is freed only after `content.lease.timeout`.
 A mount keeps the pins of its last 256 closed files for one or two renewals, so opening them again costs no commit.
 

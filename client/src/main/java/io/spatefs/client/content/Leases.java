@@ -233,7 +233,7 @@ final class Leases {
   private synchronized PinGroup assignGroup(Object file, Pin pin) {
     for (int index = 0; ; index++) {
       if (index == groups.size()) {
-        groups.add(new PinGroup(executor));
+        groups.add(new PinGroup(executor, /* predictingBursts= */ pinningAllFiles));
       }
       if (groups.get(index).putPin(file, pin)) {
         return groups.get(index);

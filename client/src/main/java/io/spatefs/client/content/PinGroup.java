@@ -28,6 +28,7 @@ final class PinGroup {
   static final int BURST_OPEN_COUNT = 4;
 
   private final RequestExecutor executor;
+  private final boolean predictingBursts;
   private final ByteString tokenPrefix = ContentCalls.generateKey().substring(Integer.BYTES);
 
   // Guarded by this.
@@ -37,6 +38,7 @@ final class PinGroup {
   private boolean openedSinceCheck;
   private boolean changed;
   private long burstOpenCount;
+  private boolean previousBurstLong;
 
   /** Serializes the requests, and guards the fields below. */
   private final Object storeLock = new Object();
@@ -46,7 +48,11 @@ final class PinGroup {
   private long lastReplyMicros;
   private boolean mayBeStored;
 
-  PinGroup(RequestExecutor executor) {
+  /**
+   * With {@code predictingBursts}, a burst that follows a long one is covered at its first open.
+   */
+  PinGroup(RequestExecutor executor, boolean predictingBursts) {
+    this.predictingBursts = predictingBursts;
     this.executor = executor;
   }
 
@@ -104,6 +110,9 @@ final class PinGroup {
   void endBurst() throws SpateException {
     synchronized (storeLock) {
       synchronized (this) {
+        if (predictingBursts && burstOpenCount > 0) {
+          previousBurstLong = burstOpenCount >= BURST_OPEN_COUNT;
+        }
         burstOpenCount = 0;
         if (!changed) {
           return;
@@ -121,7 +130,7 @@ final class PinGroup {
       synchronized (this) {
         pins = Map.copyOf(pinsByFile);
         pinsByFile.values().stream().distinct().forEach(set::addPins);
-        if (burstOpenCount >= BURST_OPEN_COUNT && lastReplyMicros != 0) {
+        if (burstOpenCount >= (previousBurstLong ? 1 : BURST_OPEN_COUNT) && lastReplyMicros != 0) {
           set.setIncompleteSinceMicros(lastReplyMicros);
         }
         storedIncomplete &= set.hasIncompleteSinceMicros();

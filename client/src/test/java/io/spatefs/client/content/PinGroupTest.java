@@ -13,6 +13,7 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.Pin;
 import io.spatefs.protocol.wire.PinSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class PinGroupTest {
   private final List<ClientRequest> requests = new CopyOnWriteArrayList<>();
   private final Map<ByteString, PinSet> storedSets = new HashMap<>();
-  private final PinGroup group = new PinGroup(this::executeRequest);
+  private final PinGroup group = new PinGroup(this::executeRequest, /* predictingBursts= */ true);
   private boolean unreachable;
 
   @Test
@@ -48,6 +49,24 @@ class PinGroupTest {
 
     openFile(101);
     assertThat(listStoredIds()).contains(101L);
+  }
+
+  @Test
+  void coversBurstByOneRequestOnlyAfterLongOne() throws SpateException {
+    long id = 0;
+    List<Integer> requestCounts = new ArrayList<>();
+    for (int openCount : List.of(10, 10, 2, 10)) {
+      requests.clear();
+      for (int index = 0; index < openCount; index++) {
+        openFile(++id);
+      }
+      requestCounts.add(requests.size());
+      group.endBurst();
+      assertThat(listStoredIds()).hasSize((int) id);
+      assertThat(storedSets.values()).noneMatch(PinSet::hasIncompleteSinceMicros);
+    }
+    assertThat(requestCounts)
+        .containsExactly(PinGroup.BURST_OPEN_COUNT, 1, 1, PinGroup.BURST_OPEN_COUNT);
   }
 
   @Test
