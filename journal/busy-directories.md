@@ -11,6 +11,8 @@ A temporary trace in the namenodes recorded each request. To make directories as
 | For the time of a shared directory | 15.3 | 1.1 |
 | In the busiest partition; in the next | 24.0; 5.5 | 19.5; 2.1 |
 | The mounts' CPU time, ms | 246 | 212 |
+| All, with `namenode.split.rate=2`, which splits the shared directories | 278 | 90 |
+| In the busiest partition then | 12.4 | 10.4 |
 
 ## The times
 
@@ -38,4 +40,4 @@ A task sends it 4.4 requests for its log, and in that workflow about 9 for its r
 - A split applies to `results` from 500 names a second. The rule for a whole partition needs 6,000 operations a second, which assumes requests that share packets. A mount's request costs three to five times as much.
 - A split moves no name, so it helps `logs` only if it precedes the logs' creation.
 
-This is not fixed. Smaller groups for mounts would leave the logs' 4.4 requests in one partition, and make renames inside a task distributed. `namenode.split.rate=25` would show what earlier splits gain.
+This is not fixed. Smaller groups for mounts would leave the logs' 4.4 requests in one partition, and make renames inside a task distributed. Early splits halve the partition's requests, and leave those for hard-linked inputs, whose inodes stay there.

@@ -19,6 +19,9 @@ A program that opens 80 outputs in turn, and after each open writes to all of th
 
 A change thus waits for at most one publication of each file. If only one file is dirty, the caller's own thread publishes it.
 
+The pool first had 32 threads, so that program's last creates waited for three rounds of commits, and 32 slow files of any user delayed everybody's changes. It now has up to 256, as the limit of descriptors permits.
+That was not timed. A request for many files would save only framing: the publications share packets and group commits already, and each needs its own exactly-once outcome.
+
 ## Measurements
 
 One run each, of 6 s, with a cluster and two mounts on four cores of a shared virtual machine that had 25% of steal. "After" includes [two commits for a file](two-commits-per-file.md),

@@ -3,6 +3,7 @@ package io.spatefs.fuse.file;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.spatefs.client.Requests;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.fuse.fence.LockSessions;
@@ -22,6 +23,7 @@ import io.spatefs.fuse.libfuse.Stat;
 import io.spatefs.fuse.request.InodeRequests;
 import io.spatefs.protocol.wire.ClientRequest;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -45,7 +47,6 @@ import org.slf4j.LoggerFactory;
 public final class OpenFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(OpenFiles.class);
   private static final Duration PUBLICATION_INTERVAL = Duration.ofMillis(500);
-  private static final int THREAD_COUNT = 32;
 
   interface InodeTask {
     void runOn(Inode inode) throws IOException;
@@ -66,7 +67,10 @@ public final class OpenFiles {
   private final ThreadFactory threads =
       Thread.ofPlatform().daemon().name("spate-mount-", 0).factory();
   private final ExecutorService publicationPool =
-      Executors.newFixedThreadPool(THREAD_COUNT, threads);
+      SharedPublications.createPool(
+          ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+              .getMaxFileDescriptorCount(),
+          threads);
   private final SharedPublications publications = new SharedPublications(publicationPool);
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(threads);

@@ -9,12 +9,23 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Publishes the writes that changes must not overtake. All changes that wait for a file share one
  * publication of it. See journal/markers-and-other-files.md.
  */
 final class SharedPublications {
+  private static final int MIN_THREAD_COUNT = 32;
+  private static final int MAX_THREAD_COUNT = 256;
+
+  /** A publication may hold a blob's descriptor, and most descriptors are needed elsewhere. */
+  private static final int DESCRIPTORS_PER_THREAD = 8;
+
   private final Executor pool;
   private final Map<Goal, CompletableFuture<Optional<IOException>>> running =
       new ConcurrentHashMap<>();
@@ -24,6 +35,17 @@ final class SharedPublications {
 
   SharedPublications(Executor pool) {
     this.pool = pool;
+  }
+
+  /** A change waits for one round of commits while the pool has a thread for each of its files. */
+  static ExecutorService createPool(long descriptorLimit, ThreadFactory threads) {
+    int threadCount =
+        Math.clamp(descriptorLimit / DESCRIPTORS_PER_THREAD, MIN_THREAD_COUNT, MAX_THREAD_COUNT);
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threadCount, threadCount, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threads);
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   /** Publishes the earlier writes of {@code inodes} in parallel, and throws if any stay. */
