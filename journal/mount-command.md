@@ -18,6 +18,7 @@ The mount table names the coordinator, by which clients translate link targets, 
 
 Only the topmost mount counts, only if its type is `fuse.spate`, and only if `statfs` gives `ENOTCONN`. `stat` could come from the kernel's cache, and a timeout would take a frozen mount for a dead one.
 Two restarts at once could each see the dead mount, and the slower would unmount the other's new one. The check is therefore repeated under an `flock` of the parent directory.
+Two first mounts could likewise both find none, and stack. They lock the mount point itself, because an ordinary user may not be able to read its parent.
 
 The first version detached the dead mount at the command's start. A run of `tasks` that killed and restarted a mount then had wrong answers: for the seconds of the start, and for good if that failed,
 the jobs saw the empty directory. Their inputs gave `ENOENT`, and a job that may write there would have lost its output below the new mount.

@@ -1,7 +1,9 @@
 """Usage, as root: command_options.py MOUNT OTHER_MOUNT SPATE CONFIG"""
 
 import concurrent.futures
+import contextlib
 import errno
+import fcntl
 import os
 import pathlib
 import subprocess
@@ -17,6 +19,11 @@ SPATE, CONFIG = sys.argv[3:5]
 
 def count_mounts(mount_point):
     return pathlib.Path("/proc/mounts").read_text().count(f" {mount_point} ")
+
+
+def count_lock_waiters(descriptor):
+    inode = f":{os.fstat(descriptor).st_ino} "
+    return sum("-> FLOCK" in line and inode in line for line in pathlib.Path("/proc/locks").read_text().splitlines())
 
 
 def read_until_size(reader, expected_size):
@@ -118,6 +125,26 @@ class CommandTest(ThirdMountTest):
         capacity = os.statvfs(self.first)
         self.assertGreater(capacity.f_ffree, 0)
         self.wait_until(lambda: os.statvfs(self.first).f_files - capacity.f_ffree >= 13)
+
+    def test_concurrent_first_mounts_do_not_stack(self):
+        mount_point = self.create_mount_point()
+        command = [SPATE, "mount", f"--config={CONFIG}", mount_point]
+        with contextlib.ExitStack() as stack:
+            # The lock stops both commands between their first check and their mounts.
+            descriptor = os.open(mount_point, os.O_RDONLY)
+            stack.callback(os.close, descriptor)
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            mounts = []
+            for _ in range(2):
+                mounts.append(stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE)))
+                stack.callback(mounts[-1].terminate)
+            while count_lock_waiters(descriptor) < 2:
+                self.assertEqual(count_mounts(mount_point), 0)
+                self.assertEqual([mount.poll() for mount in mounts], [None, None])
+                time.sleep(0.05)
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+            self.assertEqual(sum(mount.stdout.readline().startswith(b"mounted at ") for mount in mounts), 1)
+            self.assertEqual(count_mounts(mount_point), 1)
 
     def test_restart_replaces_only_dead_mount(self):
         mount_point = self.create_mount_point()

@@ -61,15 +61,24 @@ record MountPoint(Path path) {
       if (unmount.onExit().join().exitValue() != 0) {
         throw new IOException("fusermount3 cannot detach the dead mount at " + path);
       }
-      return factory.mountAt(path);
+      return mountOnDirectory(factory);
     }
   }
 
   private FuseSession mountOnDirectory(SessionFactory factory) throws IOException {
+    // Opening the directory would wait for another mount's process.
+    requireNoSpateMount();
+    // Without the lock, concurrent first mounts could stack. The parent may not be readable.
+    try (DirectoryLock _ = new DirectoryLock(path)) {
+      requireNoSpateMount();
+      return factory.mountAt(path);
+    }
+  }
+
+  private void requireNoSpateMount() throws IOException {
     if (findSpateMount().isPresent()) {
       throw new IOException("another process has mounted " + path + " meanwhile");
     }
-    return factory.mountAt(path);
   }
 
   private FuseSession mountAndReplace(SessionFactory factory) throws IOException {
