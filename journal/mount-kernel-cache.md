@@ -121,8 +121,16 @@ and an ordinary user's first call got `EACCES`, in 4 of about 200 scripts on an 
 
 A guard at first still invalidated without a timeout to end. It now skips that too, so a grant checks for guards again after it is counted.
 
-Two cases are left, which only `KernelCacheTest` has shown. A first reply that was itself voided counts as applied, so a second race can void the next; closing that needs the time at which the kernel sent a request.
-And a timeout that expired with the lease still counts as running, so the next change sends an invalidation.
+Four more cases showed only in `KernelCacheTest`.
+
+| Case | Fix |
+|---|---|
+| A first reply that was itself voided counted as applied | A request has no time, but a thread sends its second after the reply to its first. So the second reply to one thread after the last invalidation confirms the permissions, which costs one more `GETATTR` for each change. Threads outside the PID namespace have no id, and confirm nothing |
+| A timeout that had expired with the lease counted as running | No invalidation is sent once all deadlines have passed and are enforced |
+| A change that was reverted before its confirmation counted as none | Any other permissions make the stored ones unknown |
+| Permissions were compared by a 31-bit hash, which is equal for the owners `root` and `sPot` | An interned record, whose reference is as small |
+
+By the kernel's source, an invalidation of an open file's pages voids replies too. The mount cannot omit that one, in any mode. It has not been seen to meet a change of permissions.
 
 ## Absent names
 

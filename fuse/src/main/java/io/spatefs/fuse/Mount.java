@@ -142,7 +142,7 @@ final class Mount {
     KernelNames kernelNames =
         new KernelNames(
             kernel,
-            new KernelAttributes(kernel, inodes)::revokeDirectoryGrants,
+            new KernelAttributes(kernel, inodes, System::nanoTime)::revokeDirectoryGrants,
             appliedReplies,
             deadlineTimer,
             System::nanoTime);

@@ -3,22 +3,19 @@ package io.spatefs.fuse.cache;
 import io.spatefs.fuse.inode.Inode;
 import io.spatefs.fuse.inode.InodeTable;
 import io.spatefs.fuse.kernel.Kernel;
+import java.util.function.LongSupplier;
 
 /**
  * Ends the timeouts of attributes. Without a timeout it sends no invalidation, which could void a
  * reply with new permissions.
  */
-public record KernelAttributes(Kernel kernel, InodeTable inodes) {
+public record KernelAttributes(Kernel kernel, InodeTable inodes, LongSupplier clockNanos) {
   /** Returns false if the kernel lacks the inode, which may be in an unapplied reply. */
   boolean tryRevokeGrants(Inode inode) {
-    long grantCount = inode.cacheState.attributeGrantCount.get();
-    if (inode.cacheState.revokedGrantCount.get() == grantCount
-        || kernel.invalidateAttributes(inode.getId())
-        || inodes.findInode(inode.getId()) != inode) {
-      inode.cacheState.revokedGrantCount.accumulateAndGet(grantCount, Math::max);
-      return true;
-    }
-    return false;
+    return inode.cacheState.attributeGrants.tryRevokeGrants(
+        clockNanos.getAsLong(),
+        () ->
+            kernel.invalidateAttributes(inode.getId()) || inodes.findInode(inode.getId()) != inode);
   }
 
   /** Makes the next path walk through the directory {@code nodeId} request its attributes. */

@@ -5,9 +5,9 @@ import io.spatefs.client.cache.CacheListener;
 import io.spatefs.client.cache.Export;
 import io.spatefs.client.cache.Invalidation;
 import io.spatefs.fuse.identity.Identities;
+import io.spatefs.fuse.inode.AttributeGrants;
 import io.spatefs.fuse.inode.Inode;
 import io.spatefs.fuse.inode.InodeTable;
-import io.spatefs.fuse.inode.KernelCacheState;
 import io.spatefs.fuse.kernel.Kernel;
 import io.spatefs.fuse.libfuse.CallingThread;
 import io.spatefs.fuse.libfuse.MetadataReply;
@@ -67,11 +67,11 @@ public final class KernelCache implements CacheListener {
     this.kernel = kernel;
     this.identities = identities;
     this.inodes = inodes;
-    attributes = new KernelAttributes(kernel, inodes);
+    attributes = new KernelAttributes(kernel, inodes, clockNanos);
     this.names = names;
     this.replies = replies;
     this.clockNanos = clockNanos;
-    inodes.getMountRoot().cacheState.storedPermissionHash = 0;
+    inodes.getMountRoot().cacheState.attributeGrants.setStoredPermissions(null);
     lastDeadlineNanos = new AtomicLong(clockNanos.getAsLong());
   }
 
@@ -175,28 +175,23 @@ public final class KernelCache implements CacheListener {
         return OptionalLong.empty();
       }
       long deadlineNanos = export.getDeadlineNanos();
-      inode.cacheState.attributeGrantCount.incrementAndGet();
-      var _ = enforceDeadline(thread, inode, listed, deadlineNanos).thenRun(endWatch.get());
-      // A guard that began before the increment has sent no invalidation.
+      AttributeGrants grants = inode.cacheState.attributeGrants;
+      grants.addGrant(deadlineNanos);
+      var _ =
+          enforceDeadline(thread, inode, listed, deadlineNanos)
+              .thenRun(grants::recordEnforcement)
+              .thenRun(endWatch.get());
+      // A guard that began before the grant has sent no invalidation.
       return needsRequestPerWalk(inode) ? OptionalLong.empty() : OptionalLong.of(deadlineNanos);
     }
   }
 
-  /**
-   * Returns whether the kernel has the current permissions, and otherwise tracks this reply. After
-   * a voided reply it would check the old ones, and only a timeout leads to an invalidation.
-   */
   private boolean confirmPermissions(CallingThread thread, Inode inode, boolean listed) {
-    int current = KernelCacheState.hashPermissions(inode.getAttributes());
-    if (inode.cacheState.storedPermissionHash == current) {
-      return true;
-    }
-    CompletableFuture<Void> applied =
-        thread.id() == 0
-            ? CompletableFuture.completedFuture(null)
-            : replies.trackReply(thread, listed);
-    var _ = applied.thenRun(() -> inode.cacheState.storedPermissionHash = current);
-    return false;
+    return inode.cacheState.attributeGrants.confirmPermissions(
+        inode.getAttributes(),
+        thread.id(),
+        clockNanos.getAsLong(),
+        () -> replies.trackReply(thread, listed));
   }
 
   /**

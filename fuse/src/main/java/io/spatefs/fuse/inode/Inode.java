@@ -62,7 +62,7 @@ public final class Inode {
   long lookupCount;
 
   public Inode(FileSnapshot snapshot) {
-    cacheState.storedPermissionHash = KernelCacheState.hashPermissions(snapshot.attributes());
+    cacheState.attributeGrants.setStoredPermissions(snapshot.attributes());
     id = snapshot.attributes().getId();
     attributes = new InodeAttributes(snapshot);
     directory = snapshot.attributes().getType() == EntryType.DIRECTORY;

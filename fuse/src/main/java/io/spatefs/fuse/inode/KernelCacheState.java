@@ -2,9 +2,7 @@ package io.spatefs.fuse.inode;
 
 import com.google.common.math.IntMath;
 import io.spatefs.fuse.kernel.TrackedReply;
-import io.spatefs.protocol.wire.Attributes;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -37,14 +35,7 @@ public final class KernelCacheState {
   /** The node ids of a directory beside its entry id. Written by {@link DirectoryNodes}. */
   public volatile List<Long> extraNodeIds = List.of();
 
-  /** The number of replies that gave the attributes a timeout. */
-  public final AtomicLong attributeGrantCount = new AtomicLong();
-
-  /** How many of those an invalidation has ended. */
-  public final AtomicLong revokedGrantCount = new AtomicLong();
-
-  /** The {@link #hashPermissions} of the kernel's inode. The attributes would take more heap. */
-  public volatile int storedPermissionHash;
+  public final AttributeGrants attributeGrants = new AttributeGrants();
 
   /** The last series of lookups. A race can lose a count, which only delays caching. */
   private long lookupNanos = getDistantPastNanos();
@@ -90,11 +81,6 @@ public final class KernelCacheState {
     lookupCount = nowNanos - lookupNanos < maxGapNanos ? IntMath.saturatedAdd(lookupCount, 1) : 1;
     lookupNanos = nowNanos;
     return lookupCount;
-  }
-
-  /** The result is never 0, which stands for the mode 0 of a new mount's root. */
-  public static int hashPermissions(Attributes entry) {
-    return Objects.hash(entry.getMode(), entry.getOwner(), entry.getGroup()) | Integer.MIN_VALUE;
   }
 
   private static long getDistantPastNanos() {

@@ -19,7 +19,6 @@ import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.EntryType;
-import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +48,7 @@ class KernelCacheTest {
   private final KernelNames names =
       new KernelNames(
           kernel,
-          new KernelAttributes(kernel, inodes)::revokeDirectoryGrants,
+          new KernelAttributes(kernel, inodes, clockNanos::get)::revokeDirectoryGrants,
           replies,
           timer,
           clockNanos::get);
@@ -171,7 +170,6 @@ class KernelCacheTest {
 
   /** The kernel sent the first request before the chmod's invalidation, and ignores its reply. */
   @Test
-  @ExpectedFailure("a request does not tell whether an invalidation has overtaken it")
   void replyWithNewPermissionsIsNotVoidedAfterVoidedReply() throws IOException {
     grantDirectoryAndName();
     replies.observeRequest(READER, Member.GETATTR, directory.getId());
@@ -188,7 +186,6 @@ class KernelCacheTest {
   }
 
   @Test
-  @ExpectedFailure("a timeout that has expired without an invalidation still counts as running")
   void replyWithNewPermissionsIsNotVoidedAfterExpiredLease() throws IOException {
     grantDirectoryAndName();
     replies.observeRequest(READER, Member.GETATTR, directory.getId());
@@ -201,6 +198,38 @@ class KernelCacheTest {
     invalidateDirectory();
 
     assertThat(kernel.invalidatedNodeIds).isEmpty();
+  }
+
+  @Test
+  void newPermissionsGetTimeoutAfterSecondReplyToOneThread() throws IOException {
+    grantDirectoryAndName();
+    invalidateDirectory();
+    changeDirectoryMode();
+    for (int replyCount = 0; replyCount < 2; replyCount++) {
+      assertThat(cache.grantAttributes(READER, directory, this::export)).isEmpty();
+      replies.observeRequest(READER, Member.GETATTR, directory.getId());
+    }
+    assertThat(cache.grantAttributes(READER, directory, this::export)).isPresent();
+  }
+
+  @Test
+  void revertedPermissionsAreNew() throws IOException {
+    changeDirectoryMode();
+    assertThat(cache.grantAttributes(READER, directory, this::export)).isEmpty();
+    directory.updateSnapshot(
+        createSnapshot(directory.getId(), EntryType.DIRECTORY, 0755), System.nanoTime());
+    assertThat(cache.grantAttributes(READER, directory, this::export)).isEmpty();
+  }
+
+  @Test
+  void ownerWithEqualHashCodeIsNew() throws IOException {
+    assertThat("sPot".hashCode()).isEqualTo("root".hashCode());
+    file.updateSnapshot(
+        new FileSnapshot(
+            file.getAttributes().toBuilder().setOwner("sPot").build(),
+            ContentReply.getDefaultInstance()),
+        System.nanoTime());
+    assertThat(cache.grantAttributes(READER, file, this::export)).isEmpty();
   }
 
   @Test
