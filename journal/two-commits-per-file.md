@@ -18,6 +18,8 @@ keeps writing after a sync. A wrong prediction costs one commit, once for each o
 
 To register again, the mount shows the signed handle from its open, because the file may have mode 0444 by then, as git's objects do. It does so at the next write, or
 after 250 ms, since only a registration follows a rename through a long outage.
+So a mount that is frozen right after the `fsync`, for longer than the record of another client's rename lasts, gives `ESTALE` for the next write. Nothing is lost, and `DepartureScenarioTest` has the expected failure.
+Without the prediction every written file would need a third request, and a forwarding record for a rename that overtakes its release. An [index by id](handles.md) would fix it for all descriptors, but is a new format.
 
 An attempt that closes can itself be the reason why its repeat finds no writer. That refusal used to mean a deletion, after which a mount keeps writes locally
 and reports nothing. It now stays an unknown outcome until the attempt is resolved, and a reported loss if it has expired.

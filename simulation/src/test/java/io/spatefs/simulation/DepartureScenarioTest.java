@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.client.Requests;
+import io.spatefs.protocol.ClientRequests;
+import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.CommitContentRequest;
+import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.EntryPath;
 import io.spatefs.protocol.wire.LocateReply;
@@ -107,6 +111,51 @@ class DepartureScenarioTest {
   @Test
   @ExpectedFailure("only a record that expires leads from an id to a renamed entry")
   void findsFileAfterRecordOfRenameHasExpired() {
+    renameAndExpireRecord();
+
+    ClientReply reply = scenario.first.runOperation(Requests.locateEntry(FILE, handle, lastPath));
+
+    assertThat(reply.getLocation().getResult()).isEqualTo(LocateReply.Result.FOUND);
+  }
+
+  @Test
+  void registeredWriterFindsFileAfterRecordOfRenameHasExpired() {
+    ClientRequest.Builder commit = registerWriter();
+    renameAndExpireRecord();
+
+    assertThat(scenario.first.runOperation(commit).getContent().getResult())
+        .isEqualTo(ContentReply.Result.MOVED);
+  }
+
+  /** A mount ends a registration at an fsync, and gives ESTALE if it cannot register again. */
+  @Test
+  @ExpectedFailure("a rename leaves a lasting record only for a registered writer")
+  void writerThatEndedItsRegistrationFindsFileAfterRecordOfRenameHasExpired() {
+    ClientRequest.Builder commit = registerWriter();
+    commit.getCommitContentBuilder().setClose(true);
+    runSuccessfully(scenario.first, commit.clone());
+    renameAndExpireRecord();
+
+    ClientReply reply = scenario.first.runOperation(Requests.locateEntry(FILE, handle, lastPath));
+
+    assertThat(reply.getLocation().getResult()).isEqualTo(LocateReply.Result.FOUND);
+  }
+
+  /** Returns a commit of the new writer. */
+  private ClientRequest.Builder registerWriter() {
+    ClientRequest.Builder open = Requests.openForWrite(FILE, false);
+    ClientRequests.getWriterBuilder(open)
+        .setToken(ByteString.copyFrom(new byte[ExtentMap.KEY_BYTES]));
+    ContentReply reply = scenario.first.runOperation(open).getContent();
+    return ClientRequest.newBuilder()
+        .setPath(FILE.encode())
+        .setLocator(reply.getLocator())
+        .setExpectedId(handle.getId())
+        .setCommitContent(
+            CommitContentRequest.newBuilder().setWriter(reply.getContent().getWriters(0)));
+  }
+
+  private void renameAndExpireRecord() {
     runSuccessfully(
         scenario.second, Requests.rename(FILE, FILE.getParent().resolve("moved"), false));
     assertThat(hasDepartureRecord()).isTrue();
@@ -115,10 +164,6 @@ class DepartureScenarioTest {
     runSuccessfully(scenario.second, createFile(FILE.getParent().resolve("later")));
     scenario.scheduler.runFor(60 * Scheduler.SECOND);
     assertThat(hasDepartureRecord()).isFalse();
-
-    ClientReply reply = scenario.first.runOperation(Requests.locateEntry(FILE, handle, lastPath));
-
-    assertThat(reply.getLocation().getResult()).isEqualTo(LocateReply.Result.FOUND);
   }
 
   private boolean hasDepartureRecord() {
