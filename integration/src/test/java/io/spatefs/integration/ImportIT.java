@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.fsck.Fsck;
+import io.spatefs.admin.fsck.FsckReport;
 import io.spatefs.admin.storage.LiveRows;
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.Requests;
@@ -195,6 +197,25 @@ class ImportIT {
           .assertError("the collector may delete");
     }
     Cli.runInProcess(cluster, "import", "--tree=" + tree, "--copy", top + "/again").requireOutput();
+  }
+
+  @Test
+  void fsckNamesTheMissingSourceOfAFileInTheTrash(@TempDir Path tree) throws IOException {
+    LocalCluster cluster = SharedCluster.get();
+    Path source = Files.writeString(tree.resolve("trashed-file"), "bytes");
+    String top = SharedCluster.createDirectory();
+    try (SpateClient client = SharedCluster.connect()) {
+      client.execute(TrashRequests.setRetention(SpatePath.parse(top), Duration.ofDays(1)));
+      Cli.runInProcess(cluster, "import", "--tree=" + tree, top + "/adopted").requireOutput();
+      client.delete(top + "/adopted/trashed-file", false);
+    }
+    Files.delete(source);
+
+    FsckReport report = Fsck.checkCluster(cluster.loadSettings());
+
+    assertThat(report.problems()).isEmpty();
+    assertThat(report.toString())
+        .contains("unreadable in trash", "  trashed-file: the adopted source");
   }
 
   @Test

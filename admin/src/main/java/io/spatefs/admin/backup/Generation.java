@@ -119,7 +119,9 @@ record Generation(Path directory, Manifest manifest) {
             }
           });
       return new ScanResult(
-          unreadable.listProblems(visitor -> readEntries(threadCount, visitor), maxExamples),
+          unreadable
+              .listProblems(visitor -> readEntries(threadCount, visitor), maxExamples)
+              .problems(),
           sizeOnlyCount.sum());
     }
   }

@@ -35,9 +35,7 @@ final class PathIndex implements AutoCloseable {
 
   /** Returns the path of one of the file's names, or null if the root reaches none. */
   @Nullable String findPath(long fileId) {
-    List<ByteString> entryKeys = new ArrayList<>();
-    table.scanPrefix(encodeKey(FILE_TAG, fileId), (_, entryKey) -> entryKeys.add(entryKey));
-    for (ByteString entryKey : entryKeys) {
+    for (ByteString entryKey : listEntryKeys(fileId)) {
       String path = resolvePath(entryKey);
       if (path != null) {
         return path;
@@ -46,11 +44,30 @@ final class PathIndex implements AutoCloseable {
     return null;
   }
 
+  /** Returns the name that the file has in the trash, or null if it is not there. */
+  @Nullable String findTrashName(long fileId) {
+    return listEntryKeys(fileId).stream()
+        .filter(key -> RecordKeys.decodeDirectoryId(key) == StoredEntry.TRASH_DIRECTORY_ID)
+        .map(PathIndex::decodeName)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private List<ByteString> listEntryKeys(long fileId) {
+    List<ByteString> entryKeys = new ArrayList<>();
+    table.scanPrefix(encodeKey(FILE_TAG, fileId), (_, entryKey) -> entryKeys.add(entryKey));
+    return entryKeys;
+  }
+
+  private static String decodeName(ByteString entryKey) {
+    return ByteString.copyFrom(RecordKeys.decodeName(entryKey)).toStringUtf8();
+  }
+
   private @Nullable String resolvePath(ByteString fileKey) {
     Deque<String> names = new ArrayDeque<>();
     Set<Long> visitedIds = new HashSet<>();
     for (ByteString entryKey = fileKey; entryKey != null; ) {
-      names.addFirst(ByteString.copyFrom(RecordKeys.decodeName(entryKey)).toStringUtf8());
+      names.addFirst(decodeName(entryKey));
       long id = RecordKeys.decodeDirectoryId(entryKey);
       if (id == RecordKeys.ROOT_ID) {
         return "/" + String.join("/", names);

@@ -13,9 +13,8 @@ import java.util.List;
 
 /** An entry with its key, an entry that an intent would write, or a file in the trash. */
 public record StoredEntry(ByteString key, EntryRow attributes, boolean intent) {
-  /** Stands for the key of a file in the trash. No path leads to it. */
-  private static final ByteString TRASH_KEY =
-      RecordKeys.encodeEntryKey(RecordKeys.ROOT_PARENT_ID, new byte[0]);
+  /** Stands for the directory of a file in the trash. No path leads to it. */
+  static final long TRASH_DIRECTORY_ID = RecordKeys.ROOT_PARENT_ID;
 
   /** Returns the entries that a row of the NAMESPACE table holds: none if it is malformed. */
   public static List<StoredEntry> decodeRow(ByteString key, ByteString value) {
@@ -33,9 +32,12 @@ public record StoredEntry(ByteString key, EntryRow attributes, boolean intent) {
           ? List.of()
           : List.of(new StoredEntry(key, EntryRow.parseFrom(value), false));
     }
-    if (key.byteAt(0) == RecordKeys.TRASH_ROW_TAG) {
+    if (RecordKeys.isTrashKey(key)) {
       EntryRow entry = TrashRow.parseFrom(value).getEntry();
-      return entry.hasContent() ? List.of(new StoredEntry(TRASH_KEY, entry, false)) : List.of();
+      ByteString entryKey =
+          RecordKeys.encodeEntryKey(
+              TRASH_DIRECTORY_ID, RecordKeys.decodeTrashName(key).toByteArray());
+      return entry.hasContent() ? List.of(new StoredEntry(entryKey, entry, false)) : List.of();
     }
     if (key.byteAt(0) != RecordKeys.PENDING_TAG) {
       return List.of();

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class UnreadableFiles implements AutoCloseable {
   private @Nullable ScratchTable table;
 
+  /** The problems of the files that the root reaches, and of those in the trash. */
+  public record Findings(List<ProblemGroup> problems, List<ProblemGroup> trashProblems) {}
+
   public synchronized void addFiles(List<UnreadableFile> files) {
     for (UnreadableFile file : files) {
       if (table == null) {
@@ -28,18 +31,20 @@ public final class UnreadableFiles implements AutoCloseable {
   }
 
   /**
-   * Groups the files by problem. Omits those that the root does not reach, such as deleted ones.
+   * Groups the files by problem. Omits other unreachable ones, such as those that await
+   * reclamation.
    *
    * @param entryScanner passes every entry to its argument, on any threads. It runs only if a file
    *     was added.
    */
-  public synchronized List<ProblemGroup> listProblems(
+  public synchronized Findings listProblems(
       Consumer<Consumer<StoredEntry>> entryScanner, int maxExamples) throws IOException {
     ScratchTable files = table;
     if (files == null) {
-      return List.of();
+      return new Findings(List.of(), List.of());
     }
     Problems problems = new Problems(maxExamples);
+    Problems trashProblems = new Problems(maxExamples);
     try (PathIndex paths = new PathIndex()) {
       entryScanner.accept(
           entry -> {
@@ -54,13 +59,15 @@ public final class UnreadableFiles implements AutoCloseable {
           (_, value) -> {
             UnreadableFile file = Messages.parse(UnreadableFile.parser(), value);
             String path = paths.findPath(file.getFileId());
-            if (path != null) {
-              problems.addProblem(
-                  file.getKind(), () -> Problems.escapeControls(path + ": " + file.getCause()));
+            String name = path != null ? path : paths.findTrashName(file.getFileId());
+            if (name != null) {
+              (path != null ? problems : trashProblems)
+                  .addProblem(
+                      file.getKind(), () -> Problems.escapeControls(name + ": " + file.getCause()));
             }
           });
     }
-    return problems.listGroups();
+    return new Findings(problems.listGroups(), trashProblems.listGroups());
   }
 
   private static ByteString encodeKey(long fileId) {

@@ -16,14 +16,12 @@ import io.spatefs.admin.task.TaskForker;
 import io.spatefs.admin.task.ThreadOption;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.config.WorkShare;
-import io.spatefs.protocol.wire.ProblemGroup;
 import io.spatefs.protocol.wire.ScanSummary;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +51,7 @@ public final class Fsck {
       scanShare(rows, WorkShare.WHOLE, threadCount, files, merger::addSummary);
       return LeftoverIntents.checkIntents(
               merger.createReport(rows, threadCount), new LiveRows(store), DEFAULT_INTENT_TIMEOUT)
-          .withProblems(
+          .withFindings(
               nameFiles(unreadable, hold, rows, threadCount, Problems.DEFAULT_MAX_EXAMPLES));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -86,14 +84,14 @@ public final class Fsck {
    * Scans all partitions again if there is an unreadable file, to find its path. Throws if the
    * collector may have deleted its bytes.
    */
-  static List<ProblemGroup> nameFiles(
+  static UnreadableFiles.Findings nameFiles(
       UnreadableFiles unreadable,
       @Nullable CollectionHold hold,
       NamespaceRows rows,
       int threadCount,
       int maxExamples)
       throws IOException {
-    List<ProblemGroup> problems =
+    UnreadableFiles.Findings findings =
         unreadable.listProblems(
             visitor ->
                 TaskForker.runRange(
@@ -106,10 +104,10 @@ public final class Fsck {
                             KeyRange.ALL,
                             (key, value) -> visitEntry(key, value, visitor))),
             maxExamples);
-    if (hold != null && !problems.isEmpty()) {
+    if (hold != null && !(findings.problems().isEmpty() && findings.trashProblems().isEmpty())) {
       hold.requireHeld();
     }
-    return problems;
+    return findings;
   }
 
   private static void visitEntry(ByteString key, ByteString value, Consumer<StoredEntry> visitor) {

@@ -164,7 +164,7 @@ public final class FsckCommand implements Callable<Integer> {
               merger.createReport(new CutRows(cut), threadCount),
               new LiveRows(store),
               intentTimeout)
-          .withProblems(
+          .withFindings(
               Fsck.nameFiles(
                   unreadable, hold, new CutRows(cut), threadCount, examples.getMaxExamples()));
     }

@@ -2,6 +2,7 @@ package io.spatefs.admin.fsck;
 
 import static io.spatefs.admin.task.Problems.formatCount;
 
+import io.spatefs.admin.content.UnreadableFiles;
 import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.ProblemGroup;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
  * @param sizeOnlyCount files that never had bytes to match their size, and so cannot be read
  * @param adoptedCount files that still depend on an adopted source, if contents were checked
  * @param openIntents renames in progress, which are a problem only if they persist
+ * @param trashProblems unreadable files in the trash, which do not affect the verdict
  */
 public record FsckReport(
     long directoryCount,
@@ -31,7 +33,8 @@ public record FsckReport(
     long sizeOnlyCount,
     OptionalLong adoptedCount,
     List<OpenIntent> openIntents,
-    List<ProblemGroup> problems) {
+    List<ProblemGroup> problems,
+    List<ProblemGroup> trashProblems) {
 
   /** An intent, and the partition that stores it. */
   public record OpenIntent(int partition, Intent intent) {}
@@ -45,6 +48,10 @@ public record FsckReport(
   }
 
   FsckReport withProblems(List<ProblemGroup> added) {
+    return withFindings(new UnreadableFiles.Findings(added, List.of()));
+  }
+
+  FsckReport withFindings(UnreadableFiles.Findings added) {
     return new FsckReport(
         directoryCount,
         fileCount,
@@ -54,7 +61,8 @@ public record FsckReport(
         sizeOnlyCount,
         adoptedCount,
         openIntents,
-        Stream.concat(problems.stream(), added.stream()).toList());
+        Stream.concat(problems.stream(), added.problems().stream()).toList(),
+        Stream.concat(trashProblems.stream(), added.trashProblems().stream()).toList());
   }
 
   /** Returns the text that {@code spate fsck} prints. Its last line is the verdict. */
@@ -70,6 +78,11 @@ public record FsckReport(
     adoptedCount.ifPresent(count -> lines.add(formatCount("need adopted source", count)));
     lines.add(formatCount("renames in progress", openIntents.size()));
     lines.addAll(Problems.formatGroups(problems));
+    if (!trashProblems.isEmpty()) {
+      // These do not affect the verdict, because deleting a damaged file is its repair.
+      lines.add(formatCount("unreadable in trash", Problems.countProblems(trashProblems)));
+      Problems.formatGroups(trashProblems).forEach(line -> lines.add("  " + line));
+    }
     lines.add("fsck: " + formatVerdict());
     return String.join("\n", lines);
   }

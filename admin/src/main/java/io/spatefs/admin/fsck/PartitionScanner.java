@@ -228,6 +228,9 @@ final class PartitionScanner {
         && !HardLinks.isLink(row.getEntry())
         && !preparedRowKeys.contains(key)) {
       writer.addId(row.getEntry().getId());
+      if (files != null && row.getEntry().hasContent()) {
+        files.addEntry(row.getEntry());
+      }
     }
   }
 

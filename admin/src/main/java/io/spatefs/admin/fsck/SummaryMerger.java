@@ -114,7 +114,8 @@ final class SummaryMerger {
         sizeOnlyCount,
         adoptedCount,
         openIntents,
-        problems.listGroups());
+        problems.listGroups(),
+        List.of());
   }
 
   private void addEntries(ScanSummary summary) {
