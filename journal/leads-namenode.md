@@ -31,3 +31,11 @@ The test now runs the rename once before the stream, and allows 1,550 links. Ove
 | A rename of another user's 0700 directory between two writable parents succeeds | Read: true. POSIX and HDFS allow it, and it gives no access to the contents |
 | A read-only handle can take an exclusive `fcntl` lock through the API | Read: true. A shared lock already lets it block writers, and no answer is wrong |
 | 128 files with 1,024 writers each halt their reclamation | Not reproduced: a commit is [limited by bytes](bug-reclamation-commit-crashes-every-namenode.md), whatever makes its rows large. In two runs, such a tree was reclaimed after a recursive delete, no namenode exited, and fsck was clean |
+
+## Leads before release 0.2
+
+| Lead | Result |
+|---|---|
+| The audit log's `former_path` can be wrong | Real. It was the request's path whenever that did not lead to the file, so a client could name a path that the file never had, as `AuditLogIT.logsOnlyAnUploadUnderAnotherNameOfItsDirectory` does. Nothing stores former paths, and signing one into each writer would enlarge every commit. The field is now `unverified_path`; `id` identifies the file |
+| A restore could commit an intent that was aborted after the backup's cut | None, by reading. The cut has no decision for it, so only a new transaction with the same id could supply one. The intent's partition refuses to prepare under that id, and a decision for another partition names an intent id that contains that partition's index |
+| A lost deferred close leaves a writer for `content.lease.timeout` | True and intended (`DeferredCloseScenarioTest.leavesTheFileAndItsWriterIfTheOwnerCrashes`). It has no edit, and a writer excludes nobody, so it only delays the collection of that file's garbage and its missing checksums |

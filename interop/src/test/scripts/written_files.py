@@ -30,7 +30,7 @@ class WrittenFilesTest(MountTest):
             if self.first.name + "/" in line and line.endswith("\n"):
                 event = json.loads(line)
                 if event["status"] == "OK" and "repeated" not in event:
-                    operations[os.path.basename(event.get("path") or event["former_path"])].append(event["operation"])
+                    operations[os.path.basename(event.get("path") or event["unverified_path"])].append(event["operation"])
         return operations
 
     def assert_two_commits(self, write_file, mode="wb"):

@@ -121,7 +121,7 @@ class AuditLogIT {
     }
     assertThat(readLines(root, "SET_ATTRIBUTES"))
         .isNotEmpty()
-        .allMatch(line -> line.contains("former_path"));
+        .allMatch(line -> line.contains("unverified_path"));
   }
 
   @Test
@@ -148,7 +148,7 @@ class AuditLogIT {
         .anyMatch(line -> line.contains("\"path\":\"" + root + "/uploaded\""));
     assertThat(readLines(root, "OPEN_FOR_WRITE"))
         .isNotEmpty()
-        .allMatch(line -> line.contains("former_path"));
+        .allMatch(line -> line.contains("unverified_path"));
   }
 
   private static List<String> readCommitLines(String root) throws IOException {

@@ -28,7 +28,7 @@ final class AuditLines {
             .put("time", formatTime(event.timeMicros(), 0))
             .put("user", event.principal().user())
             .put("operation", request.getOperationCase().name())
-            .put(event.pathCurrent() ? "path" : "former_path", request.getPath().toStringUtf8())
+            .put(event.pathCurrent() ? "path" : "unverified_path", request.getPath().toStringUtf8())
             .put(
                 "status",
                 stage == AuditLog.Stage.PENDING ? stage.name() : formatStatus(event.reply()))
