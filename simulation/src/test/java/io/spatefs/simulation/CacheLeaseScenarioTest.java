@@ -30,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -366,6 +367,25 @@ class CacheLeaseScenarioTest extends GrantFixture {
     assertThat(holder.runRequest(partition, Requests.stat(file)).hasCacheGrant()).isFalse();
     scenario.scheduler.runFor(Scheduler.SECOND);
     assertThat(holder.expiryNanos).isEqualTo(expiryNanos);
+  }
+
+  @Test
+  void acknowledgedInvalidationsCauseNoRenewalsAtTheCoordinators() {
+    for (int index = 0; index < 30; index++) {
+      new GrantHolder(scenario, directory, Principal.SERVER)
+          .runRequest(partition, Requests.stat(file));
+    }
+    measureWrite(createFile(file));
+    LongSupplier renewalCounter =
+        () ->
+            scenario.recordMessages(() -> scenario.scheduler.runFor(Scheduler.SECOND)).stream()
+                .filter(envelope -> envelope.getCoordinator().hasRenewal())
+                .count();
+
+    long countAfterWrite = renewalCounter.getAsLong();
+
+    // The two seconds can differ by one periodic renewal of 4 instances at 3 coordinators.
+    assertThat(countAfterWrite).isLessThanOrEqualTo(renewalCounter.getAsLong() + 4 * 3);
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One client cache on one connection: its lease, and the invalidations that it has yet to ACK. */
 public final class CacheSession {
@@ -59,7 +60,7 @@ public final class CacheSession {
   /** When a write last waited past {@link #ACKNOWLEDGEMENT_TIMEOUT_NANOS} for this session. */
   private long lateNanos;
 
-  private boolean expiryCheckScheduled;
+  private EventLoop.@Nullable Timer expiryTimer;
   private boolean ended;
 
   private static final class Batch {
@@ -177,6 +178,10 @@ public final class CacheSession {
         moveCallbacks(batch, callbacks);
       }
     }
+    if (unacknowledged.isEmpty() && expiryTimer != null) {
+      expiryTimer.cancel();
+      expiryTimer = null;
+    }
     callbacks.forEach(Runnable::run);
   }
 
@@ -226,22 +231,13 @@ public final class CacheSession {
   }
 
   private void scheduleExpiryCheck() {
-    if (!expiryCheckScheduled) {
-      expiryCheckScheduled = true;
-      clock.awaitElapsed(
-          leaseMark,
-          CacheLeases.WAIT_MICROS,
-          () -> {
-            expiryCheckScheduled = false;
-            checkExpiry();
-          });
+    if (expiryTimer == null) {
+      expiryTimer = clock.awaitElapsed(leaseMark, CacheLeases.WAIT_MICROS, this::checkExpiry);
     }
   }
 
   private void checkExpiry() {
-    if (unacknowledged.isEmpty()) {
-      return;
-    }
+    expiryTimer = null;
     if (mayHaveLease()) {
       scheduleExpiryCheck();
       return;

@@ -4,12 +4,13 @@ import io.spatefs.protocol.CacheLeases;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.Grant;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -25,11 +26,31 @@ final class CoordinatorClocks implements QuorumClock {
   private final List<Readings> coordinators;
 
   /** Each grant checks all keys. The thousands of partitions of one takeover share one. */
-  private final Map<Timeout, List<Runnable>> timeouts = new LinkedHashMap<>();
+  private final Map<Timeout, SequencedSet<Waiter>> timeouts = new LinkedHashMap<>();
 
   private boolean checkScheduled;
 
   private record Timeout(long mark, long micros) {}
+
+  private final class Waiter implements EventLoop.Timer {
+    private final Timeout timeout;
+    private final Runnable callback;
+    private final SequencedSet<Waiter> waiters;
+
+    Waiter(Timeout timeout, Runnable callback) {
+      this.timeout = timeout;
+      this.callback = callback;
+      waiters = timeouts.computeIfAbsent(timeout, _ -> new LinkedHashSet<>());
+      waiters.add(this);
+    }
+
+    @Override
+    public void cancel() {
+      if (waiters.remove(this) && waiters.isEmpty()) {
+        timeouts.remove(timeout, waiters);
+      }
+    }
+  }
 
   /** The readings of one coordinator's clock. */
   private static final class Readings {
@@ -85,7 +106,7 @@ final class CoordinatorClocks implements QuorumClock {
               timeout -> {
                 boolean elapsed = hasElapsed(timeout.getKey().mark, timeout.getKey().micros);
                 if (elapsed) {
-                  loop.execute(() -> timeout.getValue().forEach(Runnable::run));
+                  loop.execute(() -> runCallbacks(timeout.getValue()));
                 }
                 return elapsed;
               });
@@ -110,8 +131,14 @@ final class CoordinatorClocks implements QuorumClock {
   }
 
   @Override
-  public void awaitElapsed(long mark, long micros, Runnable callback) {
-    timeouts.computeIfAbsent(new Timeout(mark, micros), _ -> new ArrayList<>()).add(callback);
+  public EventLoop.Timer awaitElapsed(long mark, long micros, Runnable callback) {
+    return new Waiter(new Timeout(mark, micros), callback);
+  }
+
+  private static void runCallbacks(SequencedSet<Waiter> waiters) {
+    while (!waiters.isEmpty()) {
+      waiters.removeFirst().callback.run();
+    }
   }
 
   /** Returns what a majority of the clocks has reached. */
@@ -136,7 +163,9 @@ final class CoordinatorClocks implements QuorumClock {
         Duration.ofNanos(Math.max(remainingMicros, SAMPLE_INTERVAL_MICROS) * 1_000),
         () -> {
           checkScheduled = false;
-          renewalRequester.run();
+          if (!timeouts.isEmpty()) {
+            renewalRequester.run();
+          }
         });
   }
 }

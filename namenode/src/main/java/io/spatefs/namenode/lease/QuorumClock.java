@@ -1,5 +1,7 @@
 package io.spatefs.namenode.lease;
 
+import io.spatefs.protocol.runtime.EventLoop;
+
 /**
  * Measures up to {@link io.spatefs.protocol.CacheLeases#WAIT_MICROS} by a majority of the
  * coordinators' monotonic clocks. It never overstates a duration, whatever this instance's clocks
@@ -17,6 +19,9 @@ public interface QuorumClock {
   /** Returns true only if {@code micros} have passed since {@code mark} was created. */
   boolean hasElapsed(long mark, long micros);
 
-  /** Runs {@code callback} once {@link #hasElapsed} has been true, and never inline. */
-  void awaitElapsed(long mark, long micros, Runnable callback);
+  /**
+   * Runs {@code callback} once {@link #hasElapsed} has been true, and never inline. A timeout costs
+   * a renewal at its end, unless it is cancelled.
+   */
+  EventLoop.Timer awaitElapsed(long mark, long micros, Runnable callback);
 }

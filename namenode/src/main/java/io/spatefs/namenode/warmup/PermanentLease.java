@@ -61,8 +61,9 @@ final class PermanentLease implements Lease, QuorumClock {
   }
 
   @Override
-  public void awaitElapsed(long mark, long micros, Runnable callback) {
-    loop.schedule(Duration.ofNanos(Math.max(0, mark + micros - createMark()) * 1_000), callback);
+  public EventLoop.Timer awaitElapsed(long mark, long micros, Runnable callback) {
+    return loop.schedule(
+        Duration.ofNanos(Math.max(0, mark + micros - createMark()) * 1_000), callback);
   }
 
   @Override
