@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -346,6 +347,46 @@ class GrantScenarioTest extends GrantFixture {
         .returns(true, DirectoryGrant::hasChildChangeMicros)
         .returns(false, DirectoryGrant::hasRange)
         .returns(0, DirectoryGrant::getEntriesCount);
+  }
+
+  @Test
+  void grantsAContendedDirectoryOnlyToACacheThatWouldHaveHadAHit() {
+    createConflicts(2);
+    GrantHolder reader = new GrantHolder(scenario, directory, Principal.SERVER);
+    Predicate<ClientRequest.Builder> grantsRange =
+        request -> findGrant(reader.runRequest(partition, request), directoryId).hasRange();
+    assertThat(grantsRange.test(Requests.getChildChangeTime(directory))).isFalse();
+    assertThat(grantsRange.test(Requests.stat(directory.resolve("a")))).isFalse();
+    measureWrite(createFile(file));
+    assertThat(grantsRange.test(Requests.stat(directory.resolve("b")))).isFalse();
+    assertThat(grantsRange.test(Requests.stat(directory.resolve("c")))).isTrue();
+  }
+
+  @Test
+  void grantsASmallDirectoryWithTheSecondStatOfItsFiles() {
+    createFiles(3);
+    assertThat(requestGrant(Requests.stat(directory.resolve("old0"))).hasRange()).isFalse();
+    assertThat(requestGrant(Requests.stat(directory.resolve("old0"))).hasRange()).isFalse();
+    assertThat(requestGrant(Requests.openForRead(directory.resolve("old1"))).hasRange()).isFalse();
+    assertThat(requestGrant(Requests.stat(directory.resolve("old2"))))
+        .returns(true, DirectoryGrant::hasRange)
+        .returns(4, DirectoryGrant::getEntriesCount);
+  }
+
+  @Test
+  void rangeEndsAfterSixteenNamesAlthoughAnotherCacheKeepsListing() {
+    GrantHolder lister = new GrantHolder(scenario, directory, Principal.SERVER);
+    requestGrant(Requests.list(directory, 100));
+    for (int index = 0; index < 40; index++) {
+      if (index % 4 == 0) {
+        lister.runRequest(partition, Requests.list(directory, 100));
+      }
+      holder.renewLease();
+      measureWrite(createFile(directory.resolve("new" + index)));
+    }
+    assertThat(listInvalidatedKeys()).filteredOn(key -> !key.equals(createKey("/"))).hasSize(16);
+    assertThat(holder.invalidations.getLast().getDirectoryIdsList()).containsExactly(directoryId);
+    assertThat(lister.invalidations).allMatch(message -> message.getDirectoryIdsCount() == 0);
   }
 
   @Test

@@ -1,9 +1,6 @@
 package io.spatefs.namenode.grant;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a key or a directory changes so often that grants would only delay its writers. It
@@ -29,9 +26,6 @@ final class ChangeRate {
 
   private int consecutiveChangeCount;
 
-  /** The caches that were refused since the last change by another. Null while there is none. */
-  private @Nullable LongSet refusedCacheIds;
-
   /**
    * Records that {@code cacheId} asks for a grant. Returns false while the conflicts are frequent,
    * unless that cache causes them all.
@@ -46,16 +40,8 @@ final class ChangeRate {
         || (cacheId == lastWriterId && consecutiveChangeCount == HOT_CONFLICT_COUNT);
   }
 
-  /** Returns true if {@code cacheId} was refused before, and no other has made a change since. */
-  boolean recordRefusal(long cacheId) {
-    if (refusedCacheIds == null) {
-      refusedCacheIds = new LongOpenHashSet(2);
-    }
-    return !refusedCacheIds.add(cacheId);
-  }
-
-  int countRefusedCaches() {
-    return refusedCacheIds == null ? 0 : refusedCacheIds.size();
+  boolean hasHadConflict() {
+    return conflictCount > 0;
   }
 
   /** {@code cacheId} is that of the writer, or 0. */
@@ -69,11 +55,6 @@ final class ChangeRate {
     lastWriterId = cacheId;
     firstReaderId = 0;
     multipleReaders = false;
-    boolean writerRefused = refusedCacheIds != null && refusedCacheIds.contains(cacheId);
-    refusedCacheIds = null;
-    if (writerRefused) {
-      recordRefusal(cacheId);
-    }
   }
 
   /** The wait for an invalidation is no pause, or a slow holder could throttle a writer forever. */

@@ -1,6 +1,8 @@
 package io.spatefs.namenode.grant;
 
 import io.spatefs.namenode.cache.Name;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,7 +18,7 @@ import java.util.function.Predicate;
  * under {@link Name#LISTING}. A session with a range counts as a holder of every name.
  */
 final class DirectoryHolders {
-  /** A range is invalidated as a whole once this many of its names have been. */
+  /** A range is invalidated as a whole once this many names have been since its grant. */
   private static final int MAX_EXCLUDED_NAME_COUNT = 16;
 
   // Heap bytes, with the slots in the enclosing collections.
@@ -25,12 +27,22 @@ final class DirectoryHolders {
   private static final int HOLDER_BYTES = 40;
 
   final ChangeRate changeRate = new ChangeRate();
+
+  /** The caches that were refused the time. */
+  final RepeatedReaders timeReaders = new RepeatedReaders();
+
+  /** The caches that have looked up a name without a range. */
+  final RepeatedReaders nameReaders = new RepeatedReaders();
+
   private final Map<Name, NameHolders> names = new LinkedHashMap<>(2);
-  private final Set<CacheSession> rangeHolders = new LinkedHashSet<>(2);
+
+  /** The {@link #exclusionCount} at each session's last grant of a range, in that order. */
+  private final Object2LongMap<CacheSession> rangeHolders = new Object2LongLinkedOpenHashMap<>(2);
 
   /** The names that no range grants any more. */
   private final Set<Name> excludedNames = new HashSet<>(0);
 
+  private long exclusionCount;
   private long byteCount = DIRECTORY_BYTES;
   private int maxHolderCount = 1;
 
@@ -40,7 +52,7 @@ final class DirectoryHolders {
   long getByteCount() {
     return byteCount
         + (long) NAME_BYTES * excludedNames.size()
-        + (long) HOLDER_BYTES * changeRate.countRefusedCaches();
+        + (long) HOLDER_BYTES * (timeReaders.countCaches() + nameReaders.countCaches());
   }
 
   /** Returns the most sessions that have held one name, or ranges, at once. */
@@ -61,10 +73,22 @@ final class DirectoryHolders {
     }
   }
 
+  /** {@code cacheId} is that of the writer, or 0. */
+  void recordChange(Name name, long cacheId, long nowNanos) {
+    updateChangeRates(name, rate -> rate.recordChange(cacheId, nowNanos));
+    timeReaders.recordChange(cacheId);
+    nameReaders.recordChange(cacheId);
+  }
+
   void addNameHolder(Name name, CacheSession session) {
     if (!isInRange(name, session)) {
       addHolder(openName(name).sessions, session);
     }
+  }
+
+  boolean hasName(Name name, CacheSession session) {
+    NameHolders holders = names.get(name);
+    return holders != null && holders.sessions.contains(session);
   }
 
   boolean isInRange(Name name, CacheSession session) {
@@ -72,20 +96,23 @@ final class DirectoryHolders {
   }
 
   boolean hasRange(CacheSession session) {
-    return rangeHolders.contains(session);
+    return rangeHolders.containsKey(session);
   }
 
   void addRangeHolder(CacheSession session) {
-    addHolder(rangeHolders, session);
+    byteCount += rangeHolders.keySet().remove(session) ? 0 : HOLDER_BYTES;
+    rangeHolders.put(session, exclusionCount);
+    maxHolderCount = Math.max(maxHolderCount, rangeHolders.size());
     excludedNames.clear();
   }
 
   /** Ends all grants of {@code name}. Returns their holders, except those that have released it. */
   Set<CacheSession> removeNameHolders(Name name, Predicate<CacheSession> hasReleased) {
     Set<CacheSession> removed = new LinkedHashSet<>();
-    if (isInRanges(name) && !rangeHolders.stream().allMatch(hasReleased)) {
-      removed.addAll(rangeHolders);
+    if (isInRanges(name) && !rangeHolders.keySet().stream().allMatch(hasReleased)) {
+      removed.addAll(rangeHolders.keySet());
       excludedNames.add(name);
+      exclusionCount++;
     }
     NameHolders holders = names.get(name);
     if (holders != null) {
@@ -95,22 +122,22 @@ final class DirectoryHolders {
     return removed;
   }
 
-  boolean hasTooManyExclusions() {
-    return excludedNames.size() >= MAX_EXCLUDED_NAME_COUNT;
+  /** Returns the sessions whose ranges have had too many names invalidated. */
+  List<CacheSession> listOutdatedRangeHolders() {
+    return rangeHolders.object2LongEntrySet().stream()
+        .takeWhile(holder -> exclusionCount - holder.getLongValue() >= MAX_EXCLUDED_NAME_COUNT)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
-  /** Ends the selected sessions' ranges, and the grants of names that those stood for. */
-  void removeRangeHolders(Predicate<CacheSession> condition) {
+  /** Ends the ranges of {@code sessions}, and the grants of names that those stood for. */
+  void removeRangeHolders(Set<CacheSession> sessions) {
     excludedNames.clear();
-    removeHolders(rangeHolders, condition);
-  }
-
-  List<CacheSession> listRangeHolders(Predicate<CacheSession> condition) {
-    return rangeHolders.stream().filter(condition).toList();
+    removeHolders(rangeHolders.keySet(), sessions::contains);
   }
 
   Set<CacheSession> listHolders() {
-    Set<CacheSession> holders = new LinkedHashSet<>(rangeHolders);
+    Set<CacheSession> holders = new LinkedHashSet<>(rangeHolders.keySet());
     names.values().forEach(name -> holders.addAll(name.sessions));
     return holders;
   }
@@ -120,7 +147,7 @@ final class DirectoryHolders {
    * left.
    */
   boolean removeDefunctHolders(long nowNanos) {
-    removeHolders(rangeHolders, CacheSession::isDefunct);
+    removeHolders(rangeHolders.keySet(), CacheSession::isDefunct);
     for (var iterator = names.entrySet().iterator(); iterator.hasNext(); ) {
       Map.Entry<Name, NameHolders> name = iterator.next();
       removeHolders(name.getValue().sessions, CacheSession::isDefunct);

@@ -17,11 +17,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Which client caches may have grants from one owned partition, and their invalidation (M1). */
@@ -59,7 +59,7 @@ public final class GrantTable {
     DirectoryHolders holders = openDirectory(key.directoryId());
     boolean granted =
         key.name().equals(Name.LISTING)
-            ? admitTime(holders.changeRate, session)
+            ? admitTime(holders, session)
             : admitName(holders, key.name(), session);
     if (granted) {
       holders.addNameHolder(key.name(), session);
@@ -85,6 +85,29 @@ public final class GrantTable {
   public boolean hasRange(long directoryId, CacheSession session) {
     DirectoryHolders holders = directories.get(directoryId);
     return holders != null && holders.hasRange(session);
+  }
+
+  /** Returns whether a change in the directory has outdated another cache than its writer's. */
+  public boolean hasHadConflict(long directoryId) {
+    DirectoryHolders holders = directories.get(directoryId);
+    return holders != null && holders.changeRate.hasHadConflict();
+  }
+
+  /**
+   * Records that {@code session} has looked up {@code key}. Returns whether a range would have
+   * answered that, had it been granted with the session's previous lookup in the directory.
+   */
+  public boolean recordLookup(EntryKey key, CacheSession session) {
+    if (!canGrant(key.directoryId())) {
+      return false;
+    }
+    DirectoryHolders holders = openDirectory(key.directoryId());
+    // A holder of the name has missed because of an ancestor or a lease.
+    boolean repeated =
+        !holders.hasName(key.name(), session)
+            && holders.nameReaders.recordRead(session.getCacheId());
+    chargeGrant(key.directoryId(), holders, session);
+    return repeated;
   }
 
   /** Returns the list in which writes wait for the grants of earlier owners (M3), or null. */
@@ -199,13 +222,13 @@ public final class GrantTable {
       if (holders == null) {
         continue;
       }
-      holders.updateChangeRates(write.name(), rate -> rate.recordChange(cacheId, nowNanos));
-      if (holders.hasTooManyExclusions() && !isBeingInvalidated(write.directory().getId())) {
-        Predicate<CacheSession> isOther = session -> session.getCacheId() != cacheId;
+      holders.recordChange(write.name(), cacheId, nowNanos);
+      List<CacheSession> outdated = holders.listOutdatedRangeHolders();
+      if (!outdated.isEmpty() && !isBeingInvalidated(write.directory().getId())) {
+        Set<CacheSession> others = new LinkedHashSet<>(outdated);
+        others.removeIf(session -> session.getCacheId() == cacheId);
         invalidateDirectory(
-            write.directory().getId(),
-            holders.listRangeHolders(isOther),
-            () -> holders.removeRangeHolders(isOther));
+            write.directory().getId(), others, () -> holders.removeRangeHolders(others));
       }
     }
   }
@@ -300,9 +323,9 @@ public final class GrantTable {
    * granted to a cache that would have had a hit, which costs at most one invalidation per two
    * reads.
    */
-  private boolean admitTime(ChangeRate rate, CacheSession session) {
-    return admitReader(rate, session)
-        || (rate.recordRefusal(session.getCacheId()) && !session.wasRecentlyLate());
+  private boolean admitTime(DirectoryHolders holders, CacheSession session) {
+    return admitReader(holders.changeRate, session)
+        || (holders.timeReaders.recordRead(session.getCacheId()) && !session.wasRecentlyLate());
   }
 
   private DirectoryHolders openDirectory(long directoryId) {

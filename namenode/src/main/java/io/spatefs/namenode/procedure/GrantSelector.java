@@ -87,7 +87,7 @@ record GrantSelector(
     }
     if (EntryRows.isDirectory(write.value())) {
       if (request.hasMkdir()) {
-        grant.offerSmallDirectory(Messages.parse(EntryRow.parser(), write.value()));
+        grant.offerChildren(Messages.parse(EntryRow.parser(), write.value()));
       } else if (!EntryRows.toAttributes(write.value()).equals(reply.getAttributes())) {
         // The rank of an ancestor, which the holder of a handle may be unable to reach.
         return;
@@ -115,10 +115,18 @@ record GrantSelector(
       return;
     }
     EntryRow parent = transaction.resolveParent(Principal.SERVER, path);
+    // The grant of a sibling has neither its handle nor its extents.
+    boolean rangeSuffices =
+        reply.getStatus() == Status.NOT_FOUND || (request.hasStat() && !request.getWithHandle());
+    boolean withSiblings = rangeSuffices && !path.isRoot() && isListable(parent);
+    if (withSiblings) {
+      grant.recordLookup(parent, Name.ofEntry(path));
+    }
     ByteString row = offerEntry(parent, path);
-    if (row != null && row.isEmpty()) {
-      offerChildren(parent);
-    } else if (row != null && EntryRows.isDirectory(row)) {
+    if (row != null && withSiblings) {
+      grant.offerSiblings(parent, row.isEmpty());
+    }
+    if (row != null && EntryRows.isDirectory(row)) {
       offerChildren(Messages.parse(EntryRow.parser(), row));
     } else if (row != null && HardLinks.isLink(row)) {
       EntryRow link = Messages.parse(EntryRow.parser(), row);
@@ -151,10 +159,14 @@ record GrantSelector(
   }
 
   private void offerChildren(EntryRow directory) {
-    if (!Fragments.isSplit(directory)
-        && principal.withKnownGroups().hasAccess(directory, READ_AND_SEARCH_ACCESS)) {
-      grant.offerSmallDirectory(directory);
+    if (isListable(directory)) {
+      grant.offerChildren(directory);
     }
+  }
+
+  private boolean isListable(EntryRow directory) {
+    return !Fragments.isSplit(directory)
+        && principal.withKnownGroups().hasAccess(directory, READ_AND_SEARCH_ACCESS);
   }
 
   private void offerInode(int partition, long id) {

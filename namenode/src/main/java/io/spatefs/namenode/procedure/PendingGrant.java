@@ -8,6 +8,7 @@ import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.content.ContentReplies;
 import io.spatefs.namenode.grant.CacheSession;
+import io.spatefs.namenode.grant.GrantTable;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.partition.OwnedPartitions;
 import io.spatefs.protocol.EntryRows;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ final class PendingGrant {
   private final List<Consumer<CacheSession>> candidates = new ArrayList<>();
   private final Set<Location> offeredTimes = new HashSet<>();
   private ClientReply.@Nullable Builder reply;
+  private boolean lookupRepeated;
 
   private record Location(long directoryId, int partition) {}
 
@@ -118,10 +121,34 @@ final class PendingGrant {
   }
 
   /**
-   * Offers all of {@code directory}, which is not split, if it is small and cached. That answers
-   * the lookup before each create, and costs a holder of its time no further invalidation message.
+   * Offers all of {@code directory}, which answers the lookup before each create. Each change by
+   * another then invalidates the holder, so a directory that has had a conflict is not offered.
    */
-  void offerSmallDirectory(EntryRow directory) {
+  void offerChildren(EntryRow directory) {
+    offerSmallDirectory(directory, grants -> !grants.hasHadConflict(directory.getId()));
+  }
+
+  /** Must precede the offer of {@code name}, and {@link #offerSiblings}. */
+  void recordLookup(EntryRow directory, Name name) {
+    EntryKey key = new EntryKey(directory.getId(), name);
+    candidates.add(
+        createCandidate(
+            directory,
+            (owner, session) -> lookupRepeated = owner.getGrants().recordLookup(key, session)));
+  }
+
+  /**
+   * Like {@link #offerChildren} if the name that was looked up is {@code absent}. Also offers
+   * {@code directory} to a cache that would have had a hit with it.
+   */
+  void offerSiblings(EntryRow directory, boolean absent) {
+    offerSmallDirectory(
+        directory,
+        grants -> lookupRepeated || (absent && !grants.hasHadConflict(directory.getId())));
+  }
+
+  /** Offers {@code directory}, which is not split, if it is small and cached. */
+  private void offerSmallDirectory(EntryRow directory, Predicate<GrantTable> condition) {
     OwnedPartition partition = findOwner(directory);
     Page children =
         partition == null
@@ -136,6 +163,7 @@ final class PendingGrant {
             directory,
             (owner, session) -> {
               if (!owner.getGrants().hasRange(directory.getId(), session)
+                  && condition.test(owner.getGrants())
                   && rangeGranter.test(owner, session)) {
                 DirectoryGrant.Builder grant =
                     openGrant(directory).setRange(GrantedRange.getDefaultInstance());
