@@ -18,6 +18,7 @@ import io.spatefs.protocol.wire.ActingUser;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryHandle;
+import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.OpenForReadRequest;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.ClusterOptions;
@@ -212,6 +213,60 @@ class ClientCacheScenarioTest {
     assertThat(mount.getStatStatus(deepFile)).isEqualTo(Status.NOT_FOUND);
     mount.requireHit(Requests.stat(deepFile));
     assertThat(mount.cache().getStatistics().requestCount()).isEqualTo(warm.requestCount());
+  }
+
+  @Test
+  void ownMutationCausesNoInvalidationWhileAnAncestorIsNotCached() {
+    mount.loadCache(Requests.list(directory, 10));
+    runSuccessfully(mount.client(), createFile(directory.resolve("first")));
+    runSuccessfully(
+        scenario.first, Requests.setAttributes(SpatePath.ROOT, change -> change.setMode(0775)));
+    long invalidationCount = mount.cache().getStatistics().invalidationCount();
+
+    runSuccessfully(mount.client(), createFile(file));
+
+    assertThat(mount.cache().getStatistics().invalidationCount()).isEqualTo(invalidationCount);
+  }
+
+  @Test
+  void fetchesTheAncestorsInOnePartitionOneAtATimeAndPausesAfterEach() {
+    List<SpatePath> children =
+        scenario.makeDirectories(directory, "child", 60).stream()
+            .filter(child -> scenario.getOwner(child) != scenario.getOwner(directory))
+            .toList();
+    assertThat(children).hasSizeGreaterThan(10);
+    mount.loadCache(Requests.stat(directory));
+    scenario.scheduler.runFor(SECOND / 10);
+    Runnable readAll =
+        () ->
+            scenario.runConcurrently(
+                mount.client(),
+                children.stream().map(child -> Requests.stat(child.resolve("absent"))).toList());
+
+    List<Envelope> messages =
+        scenario.recordMessages(() -> IntStream.range(0, 4).forEach(_ -> readAll.run()));
+
+    assertThat(messages)
+        .filteredOn(Envelope::hasClientRequest)
+        .map(envelope -> SpatePath.decode(envelope.getClientRequest().getPath()))
+        .filteredOn(children::contains)
+        .hasSize(1);
+    children.forEach(child -> mount.loadCache(Requests.stat(child.resolve("absent"))));
+  }
+
+  @Test
+  void sendsOneRenewalAtATimeToASlowInstance() {
+    mount.loadCache(Requests.stat(SpatePath.ROOT));
+    scenario.scheduler.runFor(SECOND);
+    long renewalCount = mount.cache().getStatistics().renewalCount();
+    scenario.cluster.getNetwork().setInterceptor((_, envelope) -> envelope.hasCacheRenewalReply());
+
+    for (int index = 0; index < 40; index++) {
+      assertThat(mount.cache().find(Requests.stat(SpatePath.ROOT))).isNull();
+      scenario.scheduler.runFor(10 * MILLISECOND);
+    }
+
+    assertThat(mount.cache().getStatistics().renewalCount()).isEqualTo(renewalCount + 1);
   }
 
   @Test

@@ -45,7 +45,11 @@ final class SpateSession implements Session {
           ClientRequest request = builder.build();
           CacheAnswer hit = cache.find(request);
           if (hit == null) {
-            cache.execute(session, request, answer -> callback.accept(answer.getStoredReply()));
+            // As from a mount's thread, the request follows the renewals that the miss has queued.
+            loop.execute(
+                () ->
+                    cache.execute(
+                        session, request, answer -> callback.accept(answer.getStoredReply())));
           } else {
             loop.execute(() -> callback.accept(hit.getStoredReply()));
           }

@@ -14,7 +14,7 @@ final class CacheSession {
   /** Keeps a renewal below the frame limit. */
   private static final int MAX_LISTED_SEQUENCE_COUNT = 4_096;
 
-  private static final long RENEWAL_TIMEOUT_NANOS = 100_000_000;
+  private static final long MIN_RENEWAL_INTERVAL_NANOS = 100_000_000;
 
   final long id;
   final Connection connection;
@@ -28,7 +28,9 @@ final class CacheSession {
   /** Completes at the first reply after the latest renewal was sent. */
   CompletableFuture<Boolean> renewalReply = new CompletableFuture<>();
 
-  int unansweredRenewalCount;
+  /** When the latest renewal was sent, unless a reply has arrived since. */
+  @Nullable ClockReading unansweredRenewalTime;
+
   boolean acknowledgementScheduled;
   boolean ended;
   private final Consumer<CacheSession> renewer;
@@ -62,10 +64,15 @@ final class CacheSession {
 
   void requestRenewal(ClockReading now) {
     ClockReading previous = lastRenewal.get();
-    if ((previous == null || now.getElapsedNanos(previous) >= RENEWAL_TIMEOUT_NANOS)
+    if ((previous == null || now.getElapsedNanos(previous) >= MIN_RENEWAL_INTERVAL_NANOS)
         && lastRenewal.compareAndSet(previous, now)) {
       renewer.accept(this);
     }
+  }
+
+  boolean hasRecentRenewal(ClockReading now) {
+    return unansweredRenewalTime != null
+        && now.getElapsedNanos(unansweredRenewalTime) < MIN_RENEWAL_INTERVAL_NANOS;
   }
 
   void extendLease(ClockReading start, long durationNanos, ClockReading now) {

@@ -2,6 +2,7 @@ package io.spatefs.client.cache;
 
 import io.spatefs.client.core.ClientCore;
 import io.spatefs.client.core.LruMap;
+import io.spatefs.protocol.CacheLeases;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
@@ -27,8 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class CacheSessions implements Network.Handler {
   private static final int MAX_PENDING_RENEWAL_COUNT = 4_096;
 
-  /** After these, a session's copies are dropped, so that they are fetched from the new owners. */
-  private static final int MAX_UNANSWERED_RENEWAL_COUNT = 5;
+  /**
+   * A later reply extends no lease. The session's copies are then dropped, so that they are fetched
+   * from the new owners.
+   */
+  private static final long RENEWAL_TIMEOUT_NANOS = CacheLeases.DURATION_MICROS * 1_000L;
 
   /** A read then goes to the server, where its timeouts find a lost owner. */
   private static final Duration RENEWAL_WAIT = Duration.ofMillis(20);
@@ -57,7 +61,7 @@ final class CacheSessions implements Network.Handler {
 
   /**
    * Runs {@code callback} once the renewals of the expired leases of {@code copies} are answered or
-   * overdue. Returns false, and does not, unless each such lease has just one renewal in flight.
+   * overdue. Returns false, and does not, unless each such lease has a recent renewal in flight.
    */
   boolean awaitRenewals(List<Copy> copies, Runnable callback) {
     ClockReading now = ClockReading.read(cache.loop);
@@ -67,8 +71,7 @@ final class CacheSessions implements Network.Handler {
             .distinct()
             .filter(session -> session.useLease(now) == 0)
             .toList();
-    if (expired.isEmpty()
-        || expired.stream().anyMatch(session -> session.unansweredRenewalCount != 1)) {
+    if (expired.isEmpty() || !expired.stream().allMatch(session -> session.hasRecentRenewal(now))) {
       return false;
     }
     CompletableFuture<?> answered =
@@ -113,7 +116,7 @@ final class CacheSessions implements Network.Handler {
     if (renewal == null || renewal.session.ended) {
       return;
     }
-    renewal.session.unansweredRenewalCount = 0;
+    renewal.session.unansweredRenewalTime = null;
     renewal.session.renewalReply.complete(true);
     CacheRenewalReply reply = envelope.getCacheRenewalReply();
     if (!reply.hasLease()) {
@@ -235,12 +238,17 @@ final class CacheSessions implements Network.Handler {
     if (session.ended) {
       return;
     }
-    if (++session.unansweredRenewalCount > MAX_UNANSWERED_RENEWAL_COUNT) {
-      session.unansweredRenewalCount = 0;
+    ClockReading now = ClockReading.read(cache.loop);
+    if (session.unansweredRenewalTime != null) {
+      // A repeat would only lengthen the queue of an instance that all clients are waiting for.
+      if (now.getElapsedNanos(session.unansweredRenewalTime) < RENEWAL_TIMEOUT_NANOS) {
+        return;
+      }
       dropSessionCopies(session, () -> {});
     }
+    session.unansweredRenewalTime = now;
     session.renewalReply = new CompletableFuture<>();
-    Renewal renewal = new Renewal(session, ClockReading.read(cache.loop));
+    Renewal renewal = new Renewal(session, now);
     renewalsByCallId.put(sendMessage(session, session.createRenewal()), renewal);
   }
 

@@ -50,7 +50,7 @@ final class CachedCall {
       options.setAncestorCount(Math.max(minCount, path.getDepth() - cached.entries.size()));
     }
     if (WrittenKeys.writesEntry(request)) {
-      releasedKeys = WrittenKeys.predictKeys(cache.copies, request, cached);
+      releasedKeys = cache.writtenKeys.predictKeys(request, cached);
     }
     for (Key key : releasedKeys) {
       options.addReleasedKeys(key.encode());

@@ -32,6 +32,7 @@ public final class MetadataCache {
   final CopyTable copies;
   final ReleasedKeys releasedKeys = new ReleasedKeys();
   final Prefetcher prefetcher = new Prefetcher(this);
+  final WrittenKeys writtenKeys;
   final CacheSessions sessions;
   final Exports exports;
   final LongAdder requestCount = new LongAdder();
@@ -68,6 +69,7 @@ public final class MetadataCache {
     this.token = token.get();
     leased = mode == CacheMode.LEASED;
     copies = new CopyTable(maxBytes);
+    writtenKeys = new WrittenKeys(copies);
     sessions = new CacheSessions(this, core);
     exports = new Exports(this);
     cacheId = loop.generateUnguessableId() | 1;

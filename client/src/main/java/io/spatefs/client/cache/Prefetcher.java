@@ -27,7 +27,14 @@ final class Prefetcher {
 
   private static final int MAX_REMEMBERED_KEY_COUNT = 1_024;
 
+  /**
+   * A partition's ancestors are fetched for at most a tenth of the time. All caches lose the top of
+   * the tree with its owner, and would overload the successor. This way its latency slows them.
+   */
+  private static final int PAUSE_PER_FETCH_TIME = 9;
+
   private final MetadataCache cache;
+  private final Map<Integer, Pacer> pacers = new LruMap<>(MAX_REMEMBERED_KEY_COUNT);
   private final Map<Key, Backoff> backoffs = new LruMap<>(MAX_REMEMBERED_KEY_COUNT);
   private final Map<Key, List<Runnable>> fragmentWaiters = new HashMap<>();
 
@@ -38,16 +45,49 @@ final class Prefetcher {
     boolean fetching;
   }
 
+  /** The fetches of ancestors from one partition. */
+  private final class Pacer {
+    private int pendingCount;
+    private long pauseEndNanos = cache.loop.getMonotonicNanos();
+
+    boolean isIdle() {
+      return pendingCount == 0 && cache.loop.getMonotonicNanos() - pauseEndNanos >= 0;
+    }
+
+    void sendFetch(Session session, ClientRequest request, Runnable callback) {
+      long startNanos = cache.loop.getMonotonicNanos();
+      pendingCount++;
+      sendRead(
+          session,
+          request,
+          reply -> {
+            long nowNanos = cache.loop.getMonotonicNanos();
+            pendingCount--;
+            pauseEndNanos =
+                nowNanos
+                    + Math.min(MAX_BACKOFF_NANOS, PAUSE_PER_FETCH_TIME * (nowNanos - startNanos));
+            callback.run();
+          });
+    }
+  }
+
   Prefetcher(MetadataCache cache) {
     this.cache = cache;
   }
 
   /** Fetches the unknown entries of {@code path}, from the second miss of the first one on. */
   void fetchAncestors(Session session, ClientRequest cause, SpatePath path) {
-    Key key = new CachedPath(cache.copies, path).unknownKey;
-    if (key != null && recordMiss(key)) {
+    CachedPath cached = new CachedPath(cache.copies, path);
+    if (cached.unknownKey != null && recordMiss(cached.unknownKey) && openPacer(cached).isIdle()) {
       fetchNextAncestor(session, cause, path);
     }
+  }
+
+  /** Returns the pacer of the directory with the first unknown name of {@code path}. */
+  private Pacer openPacer(CachedPath path) {
+    CachedEntry parent = path.findEntry(path.entries.size() - 1);
+    return pacers.computeIfAbsent(
+        parent == null ? -1 : parent.parseAttributes().getChildPartition(), unused -> new Pacer());
   }
 
   /** Goes from the top down, because the lower entries may be cached. */
@@ -55,16 +95,17 @@ final class Prefetcher {
     CachedPath cached = new CachedPath(cache.copies, path);
     Key key = cached.unknownKey;
     if (key != null && tryBeginFetch(key)) {
-      sendRead(
-          session,
-          copyUser(cause, Requests.stat(path.getPrefix(cached.entries.size()))),
-          reply -> {
-            endFetch(key, cache.copies.findEntry(key) != null);
-            // A path that does not fit evicts its own top.
-            if (new CachedPath(cache.copies, path).entries.size() > cached.entries.size()) {
-              fetchNextAncestor(session, cause, path);
-            }
-          });
+      openPacer(cached)
+          .sendFetch(
+              session,
+              copyUser(cause, Requests.stat(path.getPrefix(cached.entries.size()))),
+              () -> {
+                endFetch(key, cache.copies.findEntry(key) != null);
+                // A path that does not fit evicts its own top.
+                if (new CachedPath(cache.copies, path).entries.size() > cached.entries.size()) {
+                  fetchNextAncestor(session, cause, path);
+                }
+              });
     }
   }
 

@@ -1,12 +1,14 @@
 package io.spatefs.client.cache;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.client.core.LruMap;
 import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientRequestOrBuilder;
 import io.spatefs.protocol.wire.EntryLocator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,20 +17,30 @@ import org.jspecify.annotations.Nullable;
  * is invalidated by its owner, and a needless one is fetched again.
  */
 final class WrittenKeys {
+  private static final int MAX_PARENT_ID_COUNT = 1_024;
+
   private final CopyTable copies;
+
+  /**
+   * The directories of recent mutations, by path. The loss of one instance can drop an ancestor of
+   * all paths in all caches, and every mutation would then wait for its own cache's invalidation.
+   */
+  private final Map<SpatePath, Long> parentIds = new LruMap<>(MAX_PARENT_ID_COUNT);
+
+  /** Those of the current prediction. */
   private final Set<Key> keys = new LinkedHashSet<>();
 
-  private WrittenKeys(CopyTable copies) {
+  WrittenKeys(CopyTable copies) {
     this.copies = copies;
   }
 
-  static List<Key> predictKeys(CopyTable copies, ClientRequestOrBuilder request, CachedPath path) {
-    WrittenKeys prediction = new WrittenKeys(copies);
+  List<Key> predictKeys(ClientRequestOrBuilder request, CachedPath path) {
+    keys.clear();
     // No cache holds a registration, and the reply could not grant the entry again.
     if (!request.getCommitContent().getDeferred()) {
-      prediction.addKeys(request, path);
+      addKeys(request, path);
     }
-    return List.copyOf(prediction.keys);
+    return List.copyOf(keys);
   }
 
   /** Returns whether {@code request} writes an entry that a cache can hold. */
@@ -117,17 +129,23 @@ final class WrittenKeys {
         expectedParentId);
   }
 
-  private static @Nullable Key findLastKey(CachedPath path, long expectedParentId) {
+  private @Nullable Key findLastKey(CachedPath path, long expectedParentId) {
     if (path.path.isRoot()) {
       return Key.ROOT;
     }
-    int parentDepth = path.path.getDepth() - 1;
-    CachedEntry parent = path.findEntry(parentDepth);
-    long parentId =
-        expectedParentId == 0 && parent != null && parent.isDirectory()
-            ? parent.id
-            : expectedParentId;
-    return parentId == 0 ? null : Key.ofName(parentId, path.path, parentDepth);
+    long parentId = expectedParentId == 0 ? findParentId(path) : expectedParentId;
+    return parentId == 0 ? null : Key.ofName(parentId, path.path, path.path.getDepth() - 1);
+  }
+
+  /** Returns 0 if the parent is unknown, or known not to be a directory. */
+  private long findParentId(CachedPath path) {
+    SpatePath parentPath = path.path.getParent();
+    CachedEntry parent = path.findEntry(parentPath.getDepth());
+    if (parent != null && parent.isDirectory()) {
+      parentIds.put(parentPath, parent.id);
+      return parent.id;
+    }
+    return path.unknownKey == null ? 0 : parentIds.getOrDefault(parentPath, 0L);
   }
 
   /** Returns the first name that a recursive mkdir creates, if that is known to be absent. */
