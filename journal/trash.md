@@ -100,6 +100,9 @@ One build with the new threshold then alternated `trash.enabled` on 32 cores, ea
 
 **These runs neither show nor exclude a loss of 5%.** The only pair with similar steal is the second, where the rates are equal and the store needs 5 µs more, of 73 for all servers. By the profiles, the trash costs 6 to 9% of the servers' CPU time.
 
+**The warm-up and the training ran without a trash**, because they start from the default settings. So no AOT cache had its classes or profiles, and every instance's first delete loaded 43 classes on its loop.
+That took 45 ms on a busy machine without the cache. Both now enable it, a third of the training's tasks run below a retention of `none`, and the first delete loads no class of the product. The runs above precede that.
+
 | Not built | Why |
 |---|---|
 | One row for all children that a commit reclaims in a directory | A task would write about 7 rows instead of 14, since its directories and single deletes keep theirs. Every restore or purge of a child would rewrite that row under one lock |

@@ -53,7 +53,10 @@ public final class WarmUp {
     this.rpc = new RpcClient(loop, network);
     InMemoryStore store = new InMemoryStore();
     var options =
-        NamenodeOptions.from(Settings.DEFAULTS.with(Setting.PARTITION_COUNT, PARTITION_COUNT));
+        NamenodeOptions.from(
+            Settings.DEFAULTS
+                .with(Setting.PARTITION_COUNT, PARTITION_COUNT)
+                .with(Setting.TRASH_ENABLED, "true"));
     for (String address : List.of("first", "second")) {
       long id = namenodes.size() + 1L;
       Lease lease =
