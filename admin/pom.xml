@@ -50,6 +50,11 @@
     </dependency>
     <dependency>
       <groupId>io.spatefs</groupId>
+      <artifactId>spate-s3</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
       <artifactId>spate-testing</artifactId>
     </dependency>
   </dependencies>

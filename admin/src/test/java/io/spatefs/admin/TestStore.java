@@ -8,6 +8,7 @@ import io.spatefs.admin.fsck.FsckReport;
 import io.spatefs.admin.storage.InMemoryRows;
 import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
+import io.spatefs.client.content.BlobStores;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.Fragments;
@@ -24,12 +25,14 @@ import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
 import io.spatefs.store.StoreNode;
 import io.spatefs.store.disk.DurableFiles;
+import io.spatefs.testing.MinioServer;
 import io.spatefs.testing.TestPorts;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
@@ -82,6 +85,16 @@ final class TestStore implements AutoCloseable {
       nodes.add(
           StoreNode.start(loadSettings(), address, directory.resolve("store-" + nodes.size())));
     }
+  }
+
+  /** Replaces the content directory by a new prefix of a bucket. */
+  TestStore useBucket(URI endpoint) throws IOException {
+    Files.write(
+        configFile,
+        List.of("content.url=" + MinioServer.createUrl(), "content.s3.endpoint=" + endpoint),
+        StandardOpenOption.APPEND);
+    BlobStores.openStore(loadSettings()).initialize();
+    return this;
   }
 
   /** Empties all nodes but the first, and returns once that one can be salvaged. */
@@ -148,7 +161,8 @@ final class TestStore implements AutoCloseable {
         extent -> {
           bytes.write(new byte[(int) extent.getFileOffset() - bytes.size()]);
           try (InputStream input =
-              StoredContents.openExtent(getBlobStore(), file.getId(), extent)) {
+              StoredContents.openExtent(
+                  BlobStores.openStore(loadSettings()), file.getId(), extent)) {
             input.transferTo(bytes);
           }
         });

@@ -4,6 +4,7 @@ import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.admin.migration.MigrateContentsCommand;
 import io.spatefs.admin.salvage.SalvageCommand;
 import io.spatefs.admin.time.RepairTimeCommand;
 import io.spatefs.cli.cluster.ClusterCommand;
@@ -59,6 +60,7 @@ public final class SpateCommand {
     subcommands.put("import", ImportCommand.class);
     subcommands.put("backup", BackupCommand.class);
     subcommands.put("restore", RestoreCommand.class);
+    subcommands.put("migrate-contents", MigrateContentsCommand.class);
     subcommands.put("repair-time", RepairTimeCommand.class);
 
     // Security.

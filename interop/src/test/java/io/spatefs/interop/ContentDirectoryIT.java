@@ -59,6 +59,15 @@ class ContentDirectoryIT {
         "--set=content.collection.interval=1000h",
         "--set=local.jvm.options=-XX:TieredStopAtLevel=1",
         "--set=instance.jvm.options=-XX:TieredStopAtLevel=1");
+    restoreFixture(cluster);
+    // Version 0.1 wrote no marker.
+    Files.delete(contentDirectory.resolve("spate-contents"));
+    startCluster();
+    root = new JavaDriver(config);
+  }
+
+  /** {@code cluster} has 8 partitions, and runs only its store. */
+  static void restoreFixture(Path cluster) throws IOException {
     try (FileSystem fixture =
             FileSystems.newFileSystem(Path.of("src/test/resources/contents-format-1.zip"));
         Stream<Path> files = Files.walk(fixture.getPath(""))) {
@@ -69,11 +78,10 @@ class ContentDirectoryIT {
       }
     }
     TestCluster.runSpate(
-        config, "restore", "--take-over-contents", cluster.resolve("backup").toString());
-    // Version 0.1 wrote no marker.
-    Files.delete(contentDirectory.resolve("spate-contents"));
-    startCluster();
-    root = new JavaDriver(config);
+        cluster.resolve("client.properties"),
+        "restore",
+        "--take-over-contents",
+        cluster.resolve("backup").toString());
   }
 
   @AfterAll

@@ -35,6 +35,10 @@ public final class ContentStore {
 
   private boolean checkPresence() {
     try {
+      if (configured && store.isInitialized()) {
+        // It refuses a directory whose blobs have been migrated.
+        store.requireInitialized();
+      }
       return configured && store.hasLayout();
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);

@@ -34,6 +34,11 @@ public record ClusterMarker(
     return new SecureRandom().nextLong(1, Long.MAX_VALUE);
   }
 
+  /** Returns the id of a store to which the blobs of {@code clusterId} are being migrated. */
+  public static long getReservationId(long clusterId) {
+    return ~clusterId;
+  }
+
   /** The lines are the id, the origin and the addresses. An operator writes only the first. */
   public static ClusterMarker parseText(ManagedBlobStore store, String text, String origin)
       throws IOException {
@@ -80,6 +85,11 @@ public record ClusterMarker(
   }
 
   public void requireCluster(ClusterIdentity cluster) throws ForeignDirectoryException {
+    if (clusterId == getReservationId(cluster.getId())) {
+      throw new ForeignDirectoryException(
+          store.describeLocation()
+              + " is not complete: wait for 'spate migrate-contents', or repeat it");
+    }
     if (!acceptsCluster(cluster)) {
       throw new ForeignDirectoryException(
           "%s belongs to another cluster: the id in %s is %s, and this cluster's is %s; set %s to that of this cluster, or see docs/backup.md to reassign it"

@@ -22,6 +22,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +38,6 @@ public final class DirectoryBlobStore implements ManagedBlobStore {
   private static final int ROOT_MODE = 0711;
   private static final int SUBDIRECTORY_MODE = 01733;
   static final int BLOB_MODE = 0444;
-  private static final String MARKER_NAME = "spate-contents";
-  private static final String MARKER_TEXT = "format 2\n";
 
   /** File systems on which the name of a new file is durable once the file has been synced. */
   private static final Set<String> NAME_SYNCING_TYPES =
@@ -77,16 +76,20 @@ public final class DirectoryBlobStore implements ManagedBlobStore {
 
   @Override
   public void writeClusterMarker(ClusterMarker.Text text) throws IOException {
-    Path temporaryFile = Files.createTempFile(root, ClusterMarker.FILE_NAME, ".tmp");
+    replaceFile(root, ClusterMarker.FILE_NAME, text::formatLines);
+  }
+
+  /** Atomically and durably. {@code text} gets the inode number of the new file. */
+  static void replaceFile(Path root, String name, UnaryOperator<String> text) throws IOException {
+    Path temporaryFile = Files.createTempFile(root, name, ".tmp");
     try {
       Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rw-r--r--"));
       Files.writeString(
           temporaryFile,
-          text.formatLines(readInode(temporaryFile)),
+          text.apply(readInode(temporaryFile)),
           StandardOpenOption.WRITE,
           StandardOpenOption.SYNC);
-      Files.move(
-          temporaryFile, root.resolve(ClusterMarker.FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(temporaryFile, root.resolve(name), StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
@@ -135,12 +138,12 @@ public final class DirectoryBlobStore implements ManagedBlobStore {
 
   @Override
   public boolean isInitialized() {
-    return Files.isRegularFile(root.resolve(MARKER_NAME));
+    return Files.isRegularFile(root.resolve(DirectoryMarker.FILE_NAME));
   }
 
   @Override
   public String readIdentity() throws IOException {
-    Path marker = root.resolve(MARKER_NAME);
+    Path marker = root.resolve(DirectoryMarker.FILE_NAME);
     return Files.getAttribute(marker, "unix:ino") + "@" + Files.getLastModifiedTime(marker);
   }
 
@@ -166,19 +169,18 @@ public final class DirectoryBlobStore implements ManagedBlobStore {
     // The collector must start on a file system that has no free inode.
     DeletionFence.open(root);
     syncDirectory(root);
-    Files.writeString(root.resolve(MARKER_NAME), MARKER_TEXT);
-    setMode(root.resolve(MARKER_NAME), BLOB_MODE);
+    Files.writeString(root.resolve(DirectoryMarker.FILE_NAME), DirectoryMarker.WRITABLE_TEXT);
+    setMode(root.resolve(DirectoryMarker.FILE_NAME), BLOB_MODE);
     syncDirectory(root);
   }
 
   @Override
   public void requireInitialized() throws IOException {
-    if (!isInitialized()) {
-      throw new IOException(
-          "content.directory %s has no file %s: mount the directory or, if it is new or from"
-                  .formatted(root, MARKER_NAME)
-              + " version 0.1, run 'spate collector --init' once");
-    }
+    getMarker().requireWritable();
+  }
+
+  public DirectoryMarker getMarker() {
+    return new DirectoryMarker(root);
   }
 
   public Path getBlobPath(long fileId, ByteString key) {
@@ -198,7 +200,7 @@ public final class DirectoryBlobStore implements ManagedBlobStore {
     try {
       return openFile(path, /* create= */ false);
     } catch (NoSuchFileException e) {
-      if (!hasLayout()) {
+      if (!hasLayout() || isInitialized()) {
         requireInitialized();
       }
       throw e;
@@ -208,12 +210,10 @@ public final class DirectoryBlobStore implements ManagedBlobStore {
   @Override
   public boolean deleteBlob(long fileId, ByteString key) throws IOException {
     requireInitialized();
-    if (deleteUnlessDirectory(getBlobPath(fileId, key))) {
-      return true;
-    }
-    // The directory may have been unmounted since the first check.
+    boolean deleted = deleteUnlessDirectory(getBlobPath(fileId, key));
+    // The directory may have been unmounted, or the blob migrated, since the first check.
     requireInitialized();
-    return false;
+    return deleted;
   }
 
   /** Returns the key of a blob of {@link #TEMPORARY_FILE_ID}. {@code suffix} has 12 bytes. */
@@ -324,7 +324,7 @@ public final class DirectoryBlobStore implements ManagedBlobStore {
   }
 
   private BlobFile openFile(Path path, boolean create) throws IOException {
-    return BlobFile.open(PooledChannel.PROCESS_POOL, path, this::syncName, create);
+    return BlobFile.open(PooledChannel.PROCESS_POOL, path, this::completeSeal, create);
   }
 
   static void setMode(Path path, int mode) throws IOException {
@@ -335,6 +335,12 @@ public final class DirectoryBlobStore implements ManagedBlobStore {
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
     }
+  }
+
+  private void completeSeal(Path blob) throws IOException {
+    syncName(blob);
+    // A migration replaces the marker and then lists the blobs, so it cannot miss this one.
+    requireInitialized();
   }
 
   /** Makes the name of a synced blob durable. Only its owner can open a subdirectory to sync it. */
@@ -349,7 +355,7 @@ public final class DirectoryBlobStore implements ManagedBlobStore {
     }
     if (!NAME_SYNCING_TYPES.contains(fileSystemType)) {
       // Java has no binding of syncfs.
-      String marker = root.resolve(MARKER_NAME).toAbsolutePath().toString();
+      String marker = root.resolve(DirectoryMarker.FILE_NAME).toAbsolutePath().toString();
       Process sync = new ProcessBuilder("sync", "-f", marker).redirectErrorStream(true).start();
       String output = new String(sync.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
       if (sync.onExit().join().exitValue() != 0) {
