@@ -46,5 +46,7 @@ run_with_faults() {
   return "$exit_status"
 }
 
-"$spate" cluster up --dir "$work_directory/cluster" --instances 3 >/dev/null
+# SPATE_CLUSTER_OPTIONS adds options, such as --set=content.url=s3://BUCKET/PREFIX.
+# shellcheck disable=SC2086
+"$spate" cluster up --dir "$work_directory/cluster" --instances 3 ${SPATE_CLUSTER_OPTIONS:-} >/dev/null
 export SPATE_CONFIG=$work_directory/cluster/client.properties
