@@ -50,6 +50,9 @@ Without idle cores the threads gain nothing, so only the third row shows anythin
 The kernel's readahead stays at 128 KiB: only root can raise it, it also multiplies what each random page fault reads, and no gain has been shown.
 A program that reads 1 MiB at a time gets requests of that size anyway: `dd` of 300 MiB sent 300 with either setting, at 188 to 335 MB/s against 209 to 411, in four alternate runs on overloaded cores.
 
+A later profile, on five overloaded cores, found nothing to remove either. A fifth of both mounts' CPU time was the kernel's first touch of new pages, and the blob's `pwrite` was nine tenths of the writing caller's share.
+SHA-256 took 16% and AES 9%. `O_DIRECT` for blobs would avoid those pages, and was not tried.
+
 ## Small writes
 
 Each `write` is a request, and one that extends the file needs [the caller's arguments](mount-call-arguments.md) to tell `RWF_APPEND`. Reading them took 34 µs of the 72 that a write of 4 KiB spent in its callback.

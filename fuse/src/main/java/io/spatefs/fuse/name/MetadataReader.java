@@ -168,7 +168,10 @@ public record MetadataReader(
    */
   private @Nullable Stat findStatForPermissionCheck(CallingThread thread, Inode directory)
       throws IOException {
-    if (adoptCachedEntry(thread, directory) == null) {
+    if (!identities.isShared()
+        // Before Linux 5.7, reading the stack would wait for an execve that waits for this reply.
+        || !statReplies.kernel().canExpireEntries()
+        || adoptCachedEntry(thread, directory) == null) {
       return null;
     }
     boolean split = requests.client().client().getCache().isKnownSplit(directory.getId());
