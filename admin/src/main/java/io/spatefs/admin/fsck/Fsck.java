@@ -94,15 +94,8 @@ public final class Fsck {
     UnreadableFiles.Findings findings =
         unreadable.listProblems(
             visitor ->
-                TaskForker.runRange(
-                    threadCount,
-                    0,
-                    rows.getPartitionCount(),
-                    partition ->
-                        rows.scanRows(
-                            partition,
-                            KeyRange.ALL,
-                            (key, value) -> visitEntry(key, value, visitor))),
+                rows.scanAllPartitions(
+                    threadCount, KeyRange.ALL, (_, key, value) -> visitEntry(key, value, visitor)),
             maxExamples);
     if (hold != null && !(findings.problems().isEmpty() && findings.trashProblems().isEmpty())) {
       hold.requireHeld();

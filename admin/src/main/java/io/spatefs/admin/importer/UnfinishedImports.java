@@ -28,15 +28,10 @@ record UnfinishedImports(OfflineStore store, ContentStore contents, int threadCo
     List<ImportPlan> plans = new CopyOnWriteArrayList<>();
     try (StoreCut cut = store.openCut()) {
       NamespaceRows rows = new CutRows(cut);
-      TaskForker.runRange(
+      rows.scanAllPartitions(
           threadCount,
-          0,
-          rows.getPartitionCount(),
-          partition ->
-              rows.scanRows(
-                  partition,
-                  KeyRange.ofTag(RecordKeys.IMPORT_PLAN_TAG),
-                  (_, value) -> plans.add(Messages.parse(ImportPlan.parser(), value))));
+          KeyRange.ofTag(RecordKeys.IMPORT_PLAN_TAG),
+          (_, _, value) -> plans.add(Messages.parse(ImportPlan.parser(), value)));
     }
     return plans.stream().filter(plan -> !plan.getPublished()).toList();
   }

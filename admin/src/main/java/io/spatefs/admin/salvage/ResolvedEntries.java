@@ -9,7 +9,6 @@ import io.spatefs.admin.content.StoredEntry;
 import io.spatefs.admin.storage.Intents;
 import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
-import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
@@ -112,24 +111,19 @@ final class ResolvedEntries {
 
   /** Calls {@code visitor} on one thread at a time. */
   private <T> void scanRecords(byte tag, Parser<T> parser, BiConsumer<RecordKey, T> visitor) {
-    TaskForker.runRange(
+    rows.scanAllPartitions(
         threadCount,
-        0,
-        rows.getPartitionCount(),
-        partition ->
-            rows.scanRows(
-                partition,
-                KeyRange.ofTag(tag),
-                (key, value) -> {
-                  try {
-                    T record = parser.parseFrom(value);
-                    synchronized (this) {
-                      visitor.accept(new RecordKey(partition, key), record);
-                    }
-                  } catch (InvalidProtocolBufferException _) {
-                    // fsck reports the row.
-                  }
-                }));
+        KeyRange.ofTag(tag),
+        (partition, key, value) -> {
+          try {
+            T record = parser.parseFrom(value);
+            synchronized (this) {
+              visitor.accept(new RecordKey(partition, key), record);
+            }
+          } catch (InvalidProtocolBufferException _) {
+            // fsck reports the row.
+          }
+        });
   }
 
   /** Returns whether the directory {@code id} has a reclamation record. */
@@ -149,21 +143,16 @@ final class ResolvedEntries {
 
   /** Calls {@code visitor} on several threads. */
   void scanEntries(BiConsumer<Location, EntryRow> visitor) {
-    TaskForker.runRange(
+    rows.scanAllPartitions(
         threadCount,
-        0,
-        rows.getPartitionCount(),
-        partition ->
-            rows.scanRows(
-                partition,
-                KeyRange.ofTag(RecordKeys.ENTRY_TAG),
-                (key, value) -> {
-                  Location location = new Location(partition, key);
-                  if (!preparedLocations.contains(location)) {
-                    StoredEntry.decodeRow(key, value)
-                        .forEach(entry -> visitor.accept(location, entry.attributes()));
-                  }
-                }));
+        KeyRange.ofTag(RecordKeys.ENTRY_TAG),
+        (partition, key, value) -> {
+          Location location = new Location(partition, key);
+          if (!preparedLocations.contains(location)) {
+            StoredEntry.decodeRow(key, value)
+                .forEach(entry -> visitor.accept(location, entry.attributes()));
+          }
+        });
     decidedIntents.forEach(
         (key, intent) -> {
           for (Intent write : Intents.splitByEntry(intent)) {

@@ -3,7 +3,6 @@ package io.spatefs.admin.time;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
-import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.protocol.wire.TimeRepairPlan;
@@ -78,16 +77,10 @@ final class CompressedTimes {
           }
           return micros;
         };
-    TaskForker.runRange(
+    rows.scanAllPartitions(
         threadCount,
-        0,
-        rows.getPartitionCount(),
-        partition ->
-            rows.scanRows(
-                partition,
-                KeyRange.ALL,
-                (key, value) ->
-                    StoredTimes.mapRow(key, value, collector, LongUnaryOperator.identity())));
+        KeyRange.ALL,
+        (_, key, value) -> StoredTimes.mapRow(key, value, collector, LongUnaryOperator.identity()));
     long[] times = collected.build().sorted().toArray();
     for (int start = 0; start < times.length; start += TIMES_PER_ROW) {
       int count = Math.min(TIMES_PER_ROW, times.length - start);

@@ -2,15 +2,14 @@ package io.spatefs.cli.trash;
 
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.TrashCollector;
-import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Timestamps;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.concurrent.atomic.LongAdder;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "list",
@@ -20,8 +19,7 @@ final class ListCommand extends TrashSubcommand {
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss").withZone(ZoneId.systemDefault());
 
-  @Parameters(arity = "0..1", paramLabel = "PATH", description = "Default: /.")
-  String path = "/";
+  @Mixin TrashScope scope = new TrashScope();
 
   @Option(
       names = "--total",
@@ -30,18 +28,15 @@ final class ListCommand extends TrashSubcommand {
 
   @Override
   void run(SpateClient client, TrashWalker walker) throws IOException {
-    SpatePath top = SpatePath.parse(path);
     if (totalOnly) {
-      if (!top.isRoot()) {
-        throw new IllegalArgumentException("--total takes no PATH");
-      }
+      scope.requireNoPath("--total");
       printLine("total: " + new TrashCollector(client).countHeldBytes() + " bytes");
       return;
     }
     LongAdder entryCount = new LongAdder();
     LongAdder heldBytes = new LongAdder();
     walker.visitTree(
-        top,
+        scope.parsePath(),
         (entry, _) -> {
           if (!entry.isRestored()) {
             entryCount.increment();

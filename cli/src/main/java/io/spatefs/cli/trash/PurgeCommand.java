@@ -13,15 +13,14 @@ import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.util.concurrent.atomic.LongAdder;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "purge",
     description = "Permanently removes what was deleted at or below PATH, and frees its space.")
 final class PurgeCommand extends TrashSubcommand {
-  @Parameters(arity = "0..1", paramLabel = "PATH", description = "Default: /.")
-  String path = "/";
+  @Mixin TrashScope scope = new TrashScope();
 
   @Option(
       names = "--all",
@@ -30,15 +29,12 @@ final class PurgeCommand extends TrashSubcommand {
 
   @Override
   void run(SpateClient client, TrashWalker walker) throws IOException {
-    SpatePath top = SpatePath.parse(path);
     if (all) {
-      if (!top.isRoot()) {
-        throw new IllegalArgumentException("--all takes no PATH");
-      }
+      scope.requireNoPath("--all");
       new TrashCollector(client).purgeAll();
       printLine("purged the trash");
     } else {
-      purgeTree(client, walker, top);
+      purgeTree(client, walker, scope.parsePath());
     }
     deleteBlobs(client);
   }

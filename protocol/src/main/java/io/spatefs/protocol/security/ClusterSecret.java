@@ -138,10 +138,6 @@ public final class ClusterSecret extends Credentials {
     return new ClusterSecret(validKeys.values(), revokedIds, retiredIds);
   }
 
-  public boolean isSigningKeyRetiredBy(ClusterSecret other) {
-    return other.retiredKeyIds.contains(getNewestKey().computeId());
-  }
-
   /** Returns a copy with a new key that signs from now on. The previous keys stay valid. */
   public ClusterSecret addKey() {
     List<SigningKey> newKeys = new ArrayList<>(keys.values());
