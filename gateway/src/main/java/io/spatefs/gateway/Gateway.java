@@ -119,14 +119,12 @@ public final class Gateway implements AutoCloseable {
     channel.pipeline().addLast(new HttpServerCodec(LIMITS), connection);
     Thread.startVirtualThread(
         () -> {
-          try {
+          try (connection) {
             while (serveRequest(connection)) {}
             // Closing with unread bytes would reset the connection before the reply is read.
             connection.getRequestBody().transferTo(OutputStream.nullOutputStream());
           } catch (IOException e) {
             // The client has gone, or must see an incomplete body.
-          } finally {
-            channel.close();
           }
         });
   }

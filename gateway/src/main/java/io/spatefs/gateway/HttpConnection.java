@@ -1,6 +1,5 @@
 package io.spatefs.gateway;
 
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -13,12 +12,12 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.ProtocolException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -29,17 +28,17 @@ import org.jspecify.annotations.Nullable;
  * Gives one thread blocking access to the messages of a channel, which must not read by itself. A
  * read or write that times out closes the channel.
  */
-final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
+    implements AutoCloseable {
   private final Channel channel;
   private final Duration bodyTimeout;
 
-  /** Requests, the {@link BodyPart}s of each, and finally a {@link ProtocolException}. */
+  /** Requests, the retained contents of each, and finally a {@link ProtocolException}. */
   private final BlockingQueue<Object> received = new LinkedBlockingQueue<>();
 
-  private BodyPart part = new BodyPart(ByteBuffer.allocate(0), true);
+  private HttpContent part = LastHttpContent.EMPTY_LAST_CONTENT;
   private @Nullable ProtocolException failure;
-
-  private record BodyPart(ByteBuffer bytes, boolean last) {}
+  private volatile boolean closed;
 
   HttpConnection(Channel channel, Duration bodyTimeout) {
     this.channel = channel;
@@ -49,15 +48,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Skips the rest of the previous body. The caller must check the request's decoder result. */
   HttpRequest readRequest(Duration headerTimeout) throws IOException {
     getRequestBody().transferTo(OutputStream.nullOutputStream());
-    part = new BodyPart(ByteBuffer.allocate(0), false);
-    return (HttpRequest) takeMessage(headerTimeout);
+    replacePart(new DefaultHttpContent(Unpooled.EMPTY_BUFFER));
+    Object request = takeMessage(headerTimeout);
+    // The decoder's substitute for a malformed request line has a buffer.
+    ReferenceCountUtil.release(request);
+    return (HttpRequest) request;
   }
 
   InputStream getRequestBody() {
     return new InputStream() {
       @Override
       public int read() throws IOException {
-        return awaitBytes() ? Byte.toUnsignedInt(part.bytes.get()) : -1;
+        return awaitBytes() ? part.content().readUnsignedByte() : -1;
       }
 
       @Override
@@ -65,8 +67,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (length > 0 && !awaitBytes()) {
           return -1;
         }
-        int byteCount = Math.min(length, part.bytes.remaining());
-        part.bytes.get(buffer, offset, byteCount);
+        int byteCount = Math.min(length, part.content().readableBytes());
+        part.content().readBytes(buffer, offset, byteCount);
         return byteCount;
       }
     };
@@ -95,11 +97,30 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private boolean awaitBytes() throws IOException {
-    while (!part.bytes.hasRemaining() && !part.last) {
-      part = (BodyPart) takeMessage(bodyTimeout);
+  @Override
+  public void close() {
+    closed = true;
+    channel.close();
+    replacePart(LastHttpContent.EMPTY_LAST_CONTENT);
+    releaseReceived();
+  }
+
+  private void releaseReceived() {
+    for (Object message; (message = received.poll()) != null; ) {
+      ReferenceCountUtil.release(message);
     }
-    return part.bytes.hasRemaining();
+  }
+
+  private void replacePart(HttpContent next) {
+    part.release();
+    part = next;
+  }
+
+  private boolean awaitBytes() throws IOException {
+    while (!part.content().isReadable() && !(part instanceof LastHttpContent)) {
+      replacePart((HttpContent) takeMessage(bodyTimeout));
+    }
+    return part.content().isReadable();
   }
 
   private Object takeMessage(Duration timeout) throws IOException {
@@ -131,14 +152,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (message instanceof HttpRequest) {
-      received.add(message);
+    // A request with malformed headers is delivered for its error reply.
+    if (message instanceof HttpRequest || message.decoderResult().isSuccess()) {
+      received.add(ReferenceCountUtil.retain(message));
     }
     if (message.decoderResult().isFailure()) {
       exceptionCaught(context, message.decoderResult().cause());
-    } else if (message instanceof HttpContent content) {
-      ByteBuffer bytes = ByteBuffer.wrap(ByteBufUtil.getBytes(content.content()));
-      received.add(new BodyPart(bytes, content instanceof LastHttpContent));
+    }
+    if (closed) {
+      releaseReceived();
     }
   }
 

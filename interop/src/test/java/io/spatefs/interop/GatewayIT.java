@@ -354,6 +354,12 @@ class GatewayIT {
   }
 
   @Test
+  void refusesMalformedRequestLine() throws IOException {
+    assertThat(sendRawRequest("DELETE", "DELETE and more", "\r\n")).startsWith("HTTP/1.1 400 ");
+    assertThat(first.readFile(path)).isEqualTo("a".getBytes(UTF_8));
+  }
+
+  @Test
   void reportsErrorAfterLongUpload() throws IOException {
     assertThat(first.sendRequest("PUT", path + "/f?op=CREATE", null, new byte[20 << 20]))
         .startsWith("403 ");
