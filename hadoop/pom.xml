@@ -69,6 +69,7 @@
                   <artifact>*:*</artifact>
                   <excludes>
                     <exclude>**/*.proto</exclude>
+                    <exclude>*.java</exclude>
                     <exclude>**/module-info.class</exclude>
                     <exclude>META-INF/MANIFEST.MF</exclude>
                     <exclude>META-INF/io.netty.versions.properties</exclude>

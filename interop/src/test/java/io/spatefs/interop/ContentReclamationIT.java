@@ -24,7 +24,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,6 +97,7 @@ class ContentReclamationIT extends ContentsFixture {
 
   @Test
   void expiresSilentWriterButNotIdleOne() throws IOException {
+    assumeTrue(!usesBucket(), "only a directory shows the blob of a writer that has not expired");
     Settings settings =
         Settings.load(cluster.getUserConfig("alice")).with(Setting.CONTENT_LEASE_TIMEOUT, "1s");
     alice.client.create(path);
@@ -151,7 +151,7 @@ class ContentReclamationIT extends ContentsFixture {
           .append(UTF_8.encode(padText("lost")));
     }
     long id = alice.client.stat(path).getId();
-    assertThat(findBlobs(id)).hasSize(2);
+    assertThat(findBlobs(id)).hasSize(2 * countUnsealedBlob());
     collectGarbage(Duration.ZERO, Duration.ZERO);
     assertThat(findBlobs(id)).isEmpty();
   }
@@ -187,7 +187,7 @@ class ContentReclamationIT extends ContentsFixture {
         input.write(createBytes(1 << 20));
         input.flush();
         long id = alice.client.list(directory).iterator().next().attributes().getId();
-        assertThat(findBlobs(id)).hasSize(1);
+        assertThat(findBlobs(id)).hasSize(countUnsealedBlob());
         // Process.destroy would also close the input, which completes the copy.
         assertThat(kill ? put.toHandle().destroyForcibly() : put.toHandle().destroy()).isTrue();
         put.waitFor();
@@ -332,9 +332,7 @@ class ContentReclamationIT extends ContentsFixture {
     }
     Attributes truncated = alice.client.stat(path);
     collectGarbage(Duration.ZERO);
-    assertThat(findBlobs(truncated.getId()))
-        .extracting(Files::size)
-        .containsExactly((long) MIN_BLOB_BYTES);
+    assertThat(listBlobs(truncated.getId()).values()).containsExactly((long) MIN_BLOB_BYTES);
     assertThat(alice.readFile(path))
         .isEqualTo(Arrays.copyOf(createBytes(3_000_000), MIN_BLOB_BYTES));
     assertThat(alice.client.stat(path)).isEqualTo(truncated);

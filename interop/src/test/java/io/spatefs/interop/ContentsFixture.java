@@ -7,17 +7,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.GarbageCollector;
+import io.spatefs.client.content.ManagedBlobStore;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -37,11 +39,15 @@ abstract class ContentsFixture {
 
   @BeforeEach
   void connectUsers() throws IOException {
-    cluster = TestCluster.getShared();
+    cluster = getCluster();
     alice = new JavaDriver(cluster.getUserConfig("alice"));
     bob = new JavaDriver(cluster.getUserConfig("bob"));
     root = new JavaDriver(cluster.getOperatorConfig());
     alice.client.mkdir(directory);
+  }
+
+  TestCluster getCluster() throws IOException {
+    return TestCluster.getShared();
   }
 
   @AfterEach
@@ -83,19 +89,35 @@ abstract class ContentsFixture {
     }
   }
 
-  /** Other tests' blobs may be deleted meanwhile, so this reads names and no attributes. */
+  final boolean usesBucket() {
+    return Settings.load(cluster.getOperatorConfig()).isSet(Setting.CONTENT_URL);
+  }
+
+  /** Returns the number of stored blobs for one that is being written. */
+  final int countUnsealedBlob() {
+    return usesBucket() ? 0 : 1;
+  }
+
+  /** Returns the lengths of the blobs of {@code fileId}, by their paths. */
+  final Map<Path, Long> listBlobs(long fileId) throws IOException {
+    ManagedBlobStore store = root.contents.getBlobStore().getManagedStore();
+    Map<Path, Long> lengths = new TreeMap<>();
+    store.listBlobs(
+        (name, length, modified) -> {
+          if (name.fileId() == fileId) {
+            lengths.put(Path.of(store.getLocation(), name.formatPath()), length);
+          }
+          return true;
+        });
+    return lengths;
+  }
+
+  /** Omits the blobs that their writers have discarded, which in a bucket await the collector. */
   final List<Path> findBlobs(long fileId) throws IOException {
-    List<Path> blobs = new ArrayList<>();
-    try (DirectoryStream<Path> subdirectories =
-        Files.newDirectoryStream(cluster.getContentDirectory(), "???")) {
-      for (Path subdirectory : subdirectories) {
-        try (DirectoryStream<Path> matches =
-            Files.newDirectoryStream(subdirectory, fileId + "-*")) {
-          matches.forEach(blobs::add);
-        }
-      }
+    if (usesBucket()) {
+      root.contents.getBlobStore().beginDeletion().deleteAbandonedUploads(Duration.ofHours(1));
     }
-    return blobs;
+    return List.copyOf(listBlobs(fileId).keySet());
   }
 
   /** Returns {@code text} with so many trailing spaces that it cannot be inline. */

@@ -30,6 +30,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,7 +43,9 @@ class ContentsIT extends ContentsFixture {
     Random random = new Random(1);
     byte[] expected = new byte[0];
     try (OpenFile file = alice.contents.create(path, 0644, false)) {
-      for (int step = 0; step < 3000; step++) {
+      // Each step reads all blobs again, which in a bucket takes a request for each.
+      int stepCount = usesBucket() ? 120 : 3000;
+      for (int step = 0; step < stepCount; step++) {
         int choice = random.nextInt(200);
         if (choice == 0) {
           expected = Arrays.copyOf(expected, random.nextInt(20_000));
@@ -187,8 +190,10 @@ class ContentsIT extends ContentsFixture {
           .close();
       alice.client.delete(directory + "/tree", true);
       collectGarbage(Duration.ofHours(1));
+      ToIntFunction<Long> expectedCount =
+          id -> id.equals(ids.get("never closed")) ? countUnsealedBlob() : 1;
       for (long id : ids.values()) {
-        assertThat(findBlobs(id)).hasSize(1);
+        assertThat(findBlobs(id)).hasSize(expectedCount.applyAsInt(id));
       }
       for (long id : ids.values()) {
         if (!openIds.contains(id)) {
@@ -196,7 +201,7 @@ class ContentsIT extends ContentsFixture {
         }
       }
       for (long id : openIds) {
-        assertThat(findBlobs(id)).hasSize(1);
+        assertThat(findBlobs(id)).hasSize(expectedCount.applyAsInt(id));
       }
       assertThat(JavaDriver.readAllBytes(reader)).isEqualTo(padText("deleted").getBytes(UTF_8));
     }
@@ -380,6 +385,7 @@ class ContentsIT extends ContentsFixture {
 
   @Test
   void protectsContentDirectoryFromOtherLocalUsers() throws IOException {
+    assumeTrue(!usesBucket(), "a bucket has a policy instead");
     assumeTrue(System.getProperty("user.name").equals("root"), "only root can change its user id");
     alice.writeFile(path, createBytes(MIN_BLOB_BYTES));
     String blob = findBlobs(alice.client.stat(path).getId()).get(0).toString();

@@ -20,7 +20,7 @@ final class ContentDirectoryCheck {
   }
 
   List<String> listProblems() {
-    if (!settings.isSet(Setting.CONTENT_DIRECTORY)) {
+    if (!settings.isSet(Setting.CONTENT_DIRECTORY) || settings.isSet(Setting.CONTENT_URL)) {
       return List.of();
     }
     File directory = settings.getPath(Setting.CONTENT_DIRECTORY).toFile();

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the assigning coordinator and the store nodes for their state. Needs the cluster secret. */
@@ -18,6 +19,7 @@ public final class StatusSampler implements AutoCloseable {
   private final ControlClient control;
   private final StoreAdmin store;
   private final ContentDirectoryCheck contents;
+  private final Supplier<List<String>> callerCheck;
   private final StatusAssembler assembler = new StatusAssembler();
   private @Nullable Sample latest;
 
@@ -25,6 +27,12 @@ public final class StatusSampler implements AutoCloseable {
   record Sample(long endNanos, FleetStatus fleet, ClusterStatus status) {}
 
   public StatusSampler(Settings settings) {
+    this(settings, List::of);
+  }
+
+  /** {@code callerCheck} returns further problems for each sample. */
+  public StatusSampler(Settings settings, Supplier<List<String>> callerCheck) {
+    this.callerCheck = callerCheck;
     control = new ControlClient(settings, ControlClient.SHORT_TIMEOUT);
     store = new StoreAdmin(settings);
     contents = new ContentDirectoryCheck(settings);
@@ -39,6 +47,7 @@ public final class StatusSampler implements AutoCloseable {
     if (latest == null || System.nanoTime() - latest.endNanos() > MAX_AGE.toNanos()) {
       FleetStatus fleet = FleetStatus.getDefaultInstance();
       List<String> fleetErrors = new ArrayList<>(contents.listProblems());
+      fleetErrors.addAll(callerCheck.get());
       try {
         fleet = control.getStatus();
       } catch (IOException e) {

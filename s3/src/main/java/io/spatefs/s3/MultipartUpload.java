@@ -95,6 +95,14 @@ final class MultipartUpload {
     failure = new IOException("the upload was aborted");
     THREADS.execute(
         () -> {
+          // S3 may keep a part that arrives during the abort. All parts were queued earlier.
+          for (Future<CompletedPart> part : parts) {
+            try {
+              Tasks.awaitResult(part);
+            } catch (IOException e) {
+              LOGGER.trace("a part of an aborted upload has failed", e);
+            }
+          }
           try {
             abortUpload(bucket, key, getUploadId());
           } catch (IOException e) {

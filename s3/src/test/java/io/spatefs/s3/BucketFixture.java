@@ -108,7 +108,8 @@ abstract class BucketFixture {
     return paths;
   }
 
-  final int countUploads() throws IOException {
+  final List<software.amazon.awssdk.services.s3.model.MultipartUpload> listUploads()
+      throws IOException {
     return bucket
         .execute(
             "list uploads",
@@ -116,7 +117,6 @@ abstract class BucketFixture {
                 client.listMultipartUploads(
                     request ->
                         request.bucket(bucket.getName()).prefix(bucket.getKey(name.formatPath()))))
-        .uploads()
-        .size();
+        .uploads();
   }
 }

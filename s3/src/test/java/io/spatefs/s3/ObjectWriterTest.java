@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.services.s3.model.ListPartsRequest;
 
 class ObjectWriterTest extends BucketFixture {
   private static final String STORING_REQUEST = "^PUT [^?]*" + BLOB_PATH + "$|^POST .*uploadId=";
@@ -141,28 +142,43 @@ class ObjectWriterTest extends BucketFixture {
   void collectorAbortsAnOldUploadAndItsSlowWriterStartsAnother() throws IOException {
     byte[] bytes = createBytes(MULTIPART_BYTES, 1);
     try (WritableBlob blob = stageBlob(name, bytes)) {
-      await().forever().until(() -> countUploads() == 1);
+      awaitFirstPart();
       store.beginDeletion().deleteAbandonedUploads(Duration.ofHours(1));
-      assertThat(countUploads()).isEqualTo(1);
+      assertThat(listUploads()).hasSize(1);
 
-      await()
-          .forever()
-          .until(
-              () -> {
-                store.beginDeletion().deleteAbandonedUploads(Duration.ZERO);
-                return countUploads() == 0;
-              });
+      // The server's Date header has whole seconds, so a new upload can have a negative age.
+      store.beginDeletion().deleteAbandonedUploads(Duration.ofSeconds(-2));
+      assertThat(listUploads()).isEmpty();
       blob.seal();
     }
     assertThat(readBlob(name, bytes.length)).isEqualTo(bytes);
   }
 
+  private void awaitFirstPart() throws IOException {
+    await().forever().until(() -> listUploads().size() == 1);
+    var upload = listUploads().get(0);
+    ListPartsRequest request =
+        ListPartsRequest.builder()
+            .bucket(bucket.getName())
+            .key(upload.key())
+            .uploadId(upload.uploadId())
+            .build();
+    await()
+        .forever()
+        .until(
+            () ->
+                !bucket
+                    .execute("list parts", client -> client.listParts(request))
+                    .parts()
+                    .isEmpty());
+  }
+
   @Test
   void closeWithoutASealAbortsTheUpload() throws IOException {
     try (WritableBlob blob = stageBlob(name, createBytes(MULTIPART_BYTES, 1))) {
-      await().forever().until(() -> countUploads() == 1);
+      await().forever().until(() -> !proxy.findRequests("partNumber=").isEmpty());
     }
-    await().forever().until(() -> countUploads() == 0);
+    await().forever().until(() -> listUploads().isEmpty());
     assertThat(listBlobs()).isEmpty();
   }
 

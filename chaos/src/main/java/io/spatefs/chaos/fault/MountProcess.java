@@ -1,5 +1,6 @@
 package io.spatefs.chaos.fault;
 
+import io.spatefs.client.content.BlobStores;
 import io.spatefs.platform.local.Processes;
 import io.spatefs.platform.local.RoleProcess;
 import io.spatefs.protocol.SpatePath;
@@ -41,7 +42,7 @@ public final class MountProcess implements AutoCloseable {
   }
 
   public static boolean isAvailable(Settings settings) {
-    return Files.isWritable(Path.of("/dev/fuse")) && settings.isSet(Setting.CONTENT_DIRECTORY);
+    return Files.isWritable(Path.of("/dev/fuse")) && BlobStores.isConfigured(settings);
   }
 
   public Path resolvePath(SpatePath path) {

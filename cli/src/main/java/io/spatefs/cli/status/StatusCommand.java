@@ -3,6 +3,7 @@ package io.spatefs.cli.status;
 import io.spatefs.observability.ClusterStatus;
 import io.spatefs.observability.StatusSampler;
 import io.spatefs.protocol.config.ConfigOptions;
+import io.spatefs.protocol.config.Settings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -37,7 +38,8 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    try (StatusSampler sampler = new StatusSampler(config.loadSettings())) {
+    Settings settings = config.loadSettings();
+    try (StatusSampler sampler = new StatusSampler(settings, BucketCheck.createCheck(settings))) {
       ClusterStatus status = sampler.getStatus();
       while (timeout != null
           && !status.problems().isEmpty()

@@ -1,0 +1,170 @@
+package io.spatefs.interop;
+
+import static io.spatefs.testing.FaultProxy.Fault.DISCONNECT;
+import static io.spatefs.testing.FaultProxy.Fault.LOSE_REPLY;
+import static io.spatefs.testing.FaultProxy.Fault.NONE;
+import static io.spatefs.testing.FaultProxy.Fault.THROTTLE;
+import static io.spatefs.testing.FaultProxy.Fault.TRUNCATE_REPLY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spatefs.client.content.FileContents;
+import io.spatefs.client.content.OpenFile;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.testing.FaultProxy;
+import io.spatefs.testing.MinioServer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster with {@code content.url}, behind a fault proxy, and the contents tests on it. */
+class BucketIT {
+  private static FaultProxy proxy;
+  private static TestCluster bucketCluster;
+
+  private static synchronized TestCluster getBucketCluster() throws IOException {
+    if (bucketCluster == null) {
+      proxy = new FaultProxy(MinioServer.getShared().getEndpoint());
+      bucketCluster =
+          new TestCluster(
+              "--set=content.url=" + MinioServer.createUrl(),
+              "--set=content.s3.endpoint=" + proxy.getEndpoint());
+    }
+    proxy.setRule(request -> NONE);
+    return bucketCluster;
+  }
+
+  @Nested
+  class Contents extends ContentsIT {
+    @Override
+    TestCluster getCluster() throws IOException {
+      return getBucketCluster();
+    }
+  }
+
+  @Nested
+  class Reclamation extends ContentReclamationIT {
+    @Override
+    TestCluster getCluster() throws IOException {
+      return getBucketCluster();
+    }
+  }
+
+  @Nested
+  class Publication extends PublicationIT {
+    @Override
+    TestCluster getCluster() throws IOException {
+      return getBucketCluster();
+    }
+  }
+
+  @Nested
+  class ConcurrentWriters extends ConcurrentWritersIT {
+    @Override
+    TestCluster getCluster() throws IOException {
+      return getBucketCluster();
+    }
+  }
+
+  @Nested
+  class Faults extends ContentsFixture {
+    @Override
+    TestCluster getCluster() throws IOException {
+      return getBucketCluster();
+    }
+
+    @Test
+    void interfacesExchangeLargeFilesWhileEachRequestFailsOnce(@TempDir Path local)
+        throws IOException {
+      Path config = cluster.getUserConfig("alice");
+      byte[] bytes = createBytes(9 << 20);
+      try (NamespaceDriver hadoop = new HadoopDriver(config.toString());
+          NamespaceDriver mount = new MountDriver(cluster.getMount("alice", config));
+          NamespaceDriver webHdfs =
+              new WebHdfsDriver(cluster.getGatewayUrl(0), cluster.getToken("alice"))) {
+        failEachRequestOnce();
+        Path source = Files.write(local.resolve("source"), bytes);
+        TestCluster.runSpate(config, "fs", "put", source.toString(), path);
+        String current = path;
+        for (NamespaceDriver driver : List.of(hadoop, mount, webHdfs, alice)) {
+          driver.writeFile(current + "+", driver.readFile(current));
+          current += "+";
+        }
+        TestCluster.runSpate(config, "fs", "get", current, local.resolve("copy").toString());
+      }
+      assertThat(local.resolve("copy")).hasBinaryContent(bytes);
+    }
+
+    @Test
+    void outageFailsThePublicationAndKeepsItsWrites() throws IOException {
+      Settings settings =
+          Settings.load(cluster.getUserConfig("alice")).with(Setting.CLIENT_DEADLINE, "500ms");
+      byte[] bytes = createBytes(9 << 20);
+      try (FileContents contents = new FileContents(alice.client, settings);
+          OpenFile file = contents.create(path, 0644, false)) {
+        file.append(ByteBuffer.wrap(bytes, 0, MIN_BLOB_BYTES));
+        proxy.setRule(request -> DISCONNECT);
+        file.append(ByteBuffer.wrap(bytes).position(MIN_BLOB_BYTES));
+
+        assertThatThrownBy(file::publish).hasMessageContaining("content.url");
+        assertThat(bob.client.stat(path).getSize()).isZero();
+        assertThat(TestCluster.runSpate(cluster.getOperatorConfig(), "status"))
+            .contains("cannot read spate-contents in content.url");
+
+        proxy.setRule(request -> NONE);
+        file.publish();
+      }
+      assertThat(bob.readFile(path)).isEqualTo(bytes);
+    }
+
+    @Test
+    void collectsObjectThatIsStoredAfterItsWriterHasExpired() throws IOException {
+      OpenFile file = createAndWrite(padText("late"));
+      collectGarbage(Duration.ZERO, Duration.ZERO);
+
+      assertFailure(Status.ID_MISMATCH, file::close);
+
+      long id = alice.client.stat(path).getId();
+      assertThat(proxy.findRequests("^PUT /spate/[^/]+/\\w{3}/" + id + "-")).hasSize(1);
+      assertThat(listBlobs(id)).hasSize(1);
+      collectGarbage(Duration.ofHours(1));
+      assertThat(listBlobs(id)).isEmpty();
+    }
+
+    @Test
+    void collectorCommandDeletesObjects() throws IOException {
+      alice.writeFile(path, createBytes(MIN_BLOB_BYTES));
+      long id = alice.client.delete(path).getId();
+      alice.contents.close();
+      assertThat(listBlobs(id)).hasSize(1);
+
+      while (!listBlobs(id).isEmpty()) {
+        TestCluster.runSpate(
+            cluster.getOperatorConfig(), "collector", "--once", "--set=content.retention=0s");
+      }
+    }
+
+    private void failEachRequestOnce() {
+      List<FaultProxy.Fault> faults = List.of(THROTTLE, DISCONNECT, LOSE_REPLY, TRUNCATE_REPLY);
+      Set<String> seenRequests = ConcurrentHashMap.newKeySet();
+      proxy.setRule(
+          request ->
+              // Each attempt of a deletion has a new intent.
+              !request.matches("/deletions/")
+                      && seenRequests.add(
+                          request.head().lines().findFirst() + request.getHeader("Range"))
+                  ? faults.get(seenRequests.size() % faults.size())
+                  : NONE);
+    }
+  }
+}
