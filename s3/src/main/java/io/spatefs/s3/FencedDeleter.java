@@ -40,6 +40,7 @@ final class FencedDeleter implements BlobStore.Deleter {
 
   private final Bucket bucket;
   private final @Nullable String markerText;
+  private final Batcher<BlobName> batches = new Batcher<>(BATCH_SIZE, this::deleteBatch);
 
   FencedDeleter(Bucket bucket, @Nullable String markerText) {
     this.bucket = bucket;
@@ -84,7 +85,7 @@ final class FencedDeleter implements BlobStore.Deleter {
   @Override
   public int deleteBlobs(List<BlobName> names) throws IOException {
     for (int start = 0; start < names.size(); start += BATCH_SIZE) {
-      deleteBatch(names.subList(start, Math.min(names.size(), start + BATCH_SIZE)));
+      batches.submitItems(names.subList(start, Math.min(names.size(), start + BATCH_SIZE)));
     }
     return names.size();
   }
