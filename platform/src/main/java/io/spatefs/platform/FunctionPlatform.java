@@ -20,6 +20,11 @@ public interface FunctionPlatform {
     return getCapacity();
   }
 
+  /** Returns how many cores are known to be idle on the machines that can start an instance. */
+  default int getIdleCoreCount() {
+    return 0;
+  }
+
   /** Returns the addresses of the platform's machines that cannot start an instance now. */
   default List<String> listUnavailableInvokers() {
     return List.of();

@@ -75,6 +75,14 @@ public final class InvokerPool implements FunctionPlatform {
   }
 
   @Override
+  public int getIdleCoreCount() {
+    return invokers.stream()
+        .filter(invoker -> invoker.available)
+        .mapToInt(invoker -> invoker.state.getIdleCoreCount())
+        .sum();
+  }
+
+  @Override
   public List<String> listUnavailableInvokers() {
     return invokers.stream()
         .filter(invoker -> !invoker.available)

@@ -56,7 +56,7 @@ public final class Invoker implements AutoCloseable {
           coreCount,
           ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getCpuLoad,
           System.nanoTime());
-  private final StealMeter stealMeter = new StealMeter(StealMeter.PROC_STAT);
+  private final CpuMeter cpuMeter = new CpuMeter(CpuMeter.PROC_STAT, coreCount);
   private final ExecutorService processExecutor =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("spate-processes").daemon().factory());
@@ -93,7 +93,7 @@ public final class Invoker implements AutoCloseable {
             : Math.clamp(memoryBytes / INSTANCE_BYTES, 1, ports.getSize());
     processes = new InstanceProcesses(directory, ports, command);
     processes.adoptRecordedProcesses();
-    stealMeter.takeSample();
+    cpuMeter.takeSample();
     running = processes.listProcesses();
   }
 
@@ -114,7 +114,7 @@ public final class Invoker implements AutoCloseable {
     runProcessTask(
         () -> {
           processes.removeExitedProcesses();
-          stealMeter.takeSample();
+          cpuMeter.takeSample();
           return true;
         },
         _ -> loop.schedule(EXIT_CHECK_INTERVAL, this::checkExits));
@@ -207,7 +207,8 @@ public final class Invoker implements AutoCloseable {
         InvokerState.newBuilder()
             .setCapacity(capacity)
             .setCoreCount(coreCount)
-            .setStealPercent(stealMeter.getStealPercent())
+            .setIdleCoreCount(cpuMeter.getIdleCoreCount())
+            .setStealPercent(cpuMeter.getStealPercent())
             .addAllInstances(running);
     queuedStarts
         .keySet()
