@@ -254,6 +254,24 @@ class ClientCacheScenarioTest {
     children.forEach(child -> mount.loadCache(Requests.stat(child.resolve("absent"))));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsALargeDirectoryOfAncestorsUnlessItIsContended(boolean contended) {
+    if (contended) {
+      ScenarioMount.addMount(scenario).loadCache(Requests.stat(file));
+    }
+    List<SpatePath> children =
+        scenario.makeDirectories(directory, "child", 60).stream()
+            .filter(child -> scenario.getOwner(child) != scenario.getOwner(directory))
+            .toList();
+
+    for (SpatePath child : children.subList(0, 2)) {
+      mount.loadCache(Requests.stat(child.resolve("absent")));
+    }
+
+    assertThat(mount.cache().find(Requests.stat(children.getLast())) == null).isEqualTo(contended);
+  }
+
   @Test
   void sendsOneRenewalAtATimeToASlowInstance() {
     mount.loadCache(Requests.stat(SpatePath.ROOT));

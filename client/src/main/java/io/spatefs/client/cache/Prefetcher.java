@@ -54,7 +54,7 @@ final class Prefetcher {
       return pendingCount == 0 && cache.loop.getMonotonicNanos() - pauseEndNanos >= 0;
     }
 
-    void sendFetch(Session session, ClientRequest request, Runnable callback) {
+    void sendFetch(Session session, ClientRequest request, Consumer<ClientReply> callback) {
       long startNanos = cache.loop.getMonotonicNanos();
       pendingCount++;
       sendRead(
@@ -66,7 +66,7 @@ final class Prefetcher {
             pauseEndNanos =
                 nowNanos
                     + Math.min(MAX_BACKOFF_NANOS, PAUSE_PER_FETCH_TIME * (nowNanos - startNanos));
-            callback.run();
+            callback.accept(reply);
           });
     }
   }
@@ -99,13 +99,35 @@ final class Prefetcher {
           .sendFetch(
               session,
               copyUser(cause, Requests.stat(path.getPrefix(cached.entries.size()))),
-              () -> {
+              reply -> {
                 endFetch(key, cache.copies.findEntry(key) != null);
+                if (isListingAdvised(reply, key.directoryId())) {
+                  fetchListing(session, cause, cached, key.directoryId());
+                }
                 // A path that does not fit evicts its own top.
                 if (new CachedPath(cache.copies, path).entries.size() > cached.entries.size()) {
                   fetchNextAncestor(session, cause, path);
                 }
               });
+    }
+  }
+
+  private static boolean isListingAdvised(ClientReply reply, long directoryId) {
+    return reply.getCacheGrant().getDirectoriesList().stream()
+        .anyMatch(grant -> grant.getDirectoryId() == directoryId && grant.getListingAdvised());
+  }
+
+  /** Fetches a page of the last known directory of {@code path}, in place of a request per name. */
+  private void fetchListing(Session session, ClientRequest cause, CachedPath path, long id) {
+    Key key = Key.ofListing(id);
+    if (tryBeginFetch(key)) {
+      SpatePath directory = path.path.getPrefix(path.entries.size() - 1);
+      openPacer(path)
+          .sendFetch(
+              session,
+              copyUser(cause, Requests.list(directory, Requests.DEFAULT_PAGE_SIZE)),
+              // The owner advises no holder of a range, so only a refusal is ever repeated.
+              reply -> endFetch(key, /* granted= */ false));
     }
   }
 

@@ -8,7 +8,12 @@ package io.spatefs.coordinator.autoscaler;
  * @param settled whether the last change of the fleet has taken effect
  */
 record FleetResources(
-    int instanceCount, int warmSpareCount, int coreCount, int idleCoreCount, boolean starved, boolean settled) {
+    int instanceCount,
+    int warmSpareCount,
+    int coreCount,
+    int idleCoreCount,
+    boolean starved,
+    boolean settled) {
   /** One for its event loop, and one for its packets and other threads. */
   private static final int IDLE_CORES_PER_ADDED_INSTANCE = 2;
 
@@ -20,6 +25,8 @@ record FleetResources(
   /** Returns the size to which the fleet can grow without taking CPU time from anything. */
   int getCountWithIdleCores() {
     return Math.clamp(
-        instanceCount + idleCoreCount / IDLE_CORES_PER_ADDED_INSTANCE, getUncontendedCount(), coreCount);
+        instanceCount + idleCoreCount / IDLE_CORES_PER_ADDED_INSTANCE,
+        getUncontendedCount(),
+        coreCount);
   }
 }

@@ -139,12 +139,22 @@ final class PendingGrant {
 
   /**
    * Like {@link #offerChildren} if the name that was looked up is {@code absent}. Also offers
-   * {@code directory} to a cache that would have had a hit with it.
+   * {@code directory} to a cache that would have had a hit with it, or else advises a listing.
    */
   void offerSiblings(EntryRow directory, boolean absent) {
     offerSmallDirectory(
         directory,
         grants -> lookupRepeated || (absent && !grants.hasHadConflict(directory.getId())));
+    candidates.add(
+        createCandidate(
+            directory,
+            (owner, session) -> {
+              if (lookupRepeated
+                  && !owner.getGrants().hasRange(directory.getId(), session)
+                  && !owner.getGrants().hasHadConflict(directory.getId())) {
+                openGrant(directory).setListingAdvised(true);
+              }
+            }));
   }
 
   /** Offers {@code directory}, which is not split, if it is small and cached. */

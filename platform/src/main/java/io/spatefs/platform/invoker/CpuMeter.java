@@ -52,8 +52,7 @@ final class CpuMeter {
     List<String> lines = Files.readAllLines(statFile);
     List<String> columns = Splitter.on(' ').omitEmptyStrings().splitToList(lines.getFirst());
     long newStealTicks = Long.parseLong(columns.get(STEAL_COLUMN));
-    long newDemandTicks =
-        newStealTicks + sumColumns(columns, BUSY_COLUMNS);
+    long newDemandTicks = newStealTicks + sumColumns(columns, BUSY_COLUMNS);
     double addedTicks = (double) (newDemandTicks - demandTicks);
     if (addedTicks > 0) {
       double weight = demandTicks == 0 ? 1 : -Math.expm1(-addedTicks / SMOOTHING_TICKS);
@@ -76,7 +75,8 @@ final class CpuMeter {
     if (elapsedTicks > (long) TICKS_PER_SECOND * machineCoreCount) {
       long machineIdleCount = machineCoreCount * (idleTicks - windowStartIdleTicks) / elapsedTicks;
       // The idle cores may be those that an affinity or a quota excludes.
-      idleCoreCount = (int) Math.max(0, machineIdleCount - Math.max(0, machineCoreCount - usableCoreCount));
+      idleCoreCount =
+          (int) Math.max(0, machineIdleCount - Math.max(0, machineCoreCount - usableCoreCount));
       windowStartTicks += elapsedTicks;
       windowStartIdleTicks = idleTicks;
     }
