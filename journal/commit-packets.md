@@ -60,6 +60,21 @@ Eight commits in flight made 1.02 commits per write, and one made 1.01, with the
 and showed 310,000 to 420,000 operations/s, but that window also had the first, cold request for the metrics, whose delay probably inflates its count. On four shared cores, single runs gave 30,400 operations/s with one and 31,600 with eight.
 The [earlier cost of 4 to 5%](commit-pipelining.md#under-saturation) is thus neither confirmed nor excluded.
 
+## Packets by flow
+
+Two instances and two generator loops ran `pipeline` at 20,000 operations/s on five shared cores, with three shards. `ss` counted the segments in one run.
+
+| Flow, both directions | Segments per operation | Of which bare acknowledgements |
+|---|---|---|
+| Clients and coordinators | 0.67 | 5% |
+| Clients and namenodes | 0.37 | 8% |
+| Raft | 0.15 | 15% |
+| Namenodes and coordinators | 0.10 | 7% |
+| Namenodes and the store | 0.08 | 13% |
+
+The queries are three quarters of the segments of the store and the coordinators together, so [they were cut](horizons.md#rounds-per-round-trip). The other flows are already paced, and the balancer keeps most of an instance's partitions in one shard.
+Saturated at 330,000 operations/s on 32 cores, a store node uses 1.7 cores, and 0.7 more while it compacts: applying 0.6, the loop 0.4, flushes 0.25, snapshots 0.2 and the log 0.2. A coordinator uses 0.3.
+
 ## What is left
 
 - An idle store uses 0.12 cores without namenodes. Raft's ticks are a sixth of that and the status polls about a fifth; the rest is 750 wake-ups a second.

@@ -129,3 +129,8 @@ The commit "Prefetch the lookups of queued requests in batches" has that last on
 so the page walks may be what did not overlap.
 
 **The floor of about 5 µs is still far.** A loop allocates about 5 KB per operation, over a third of it in Protocol Buffers, and a write's commit takes a tenth of its time.
+
+## The loop, after the trash
+
+A profile of 30,000 samples at 10,000 `pipeline` operations/s per instance, on shared cores, was as flat as before: sends 14%, polls and reads 9%, the codec 12%, and no other method above 2%. Streams over a page's entries were 2.6% in all. Nothing was changed.
+A trained instance deoptimized at 11 and 16 sites in its first 30 s of that load, and optimized about 120 methods, so the training covers the workload.

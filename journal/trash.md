@@ -98,10 +98,23 @@ One build with the new threshold then alternated `trash.enabled` on 32 cores, ea
 | Namenodes' CPU per operation, µs | 92, 55, 63 | 50, 50, 52 |
 | The store's | 21.0, 14.6, 16.6 | 19.3, 19.6, 17.5 |
 
-**These runs neither show nor exclude a loss of 5%.** The only pair with similar steal is the second, where the rates are equal and the store needs 5 µs more, of 73 for all servers. By the profiles, the trash costs 6 to 9% of the servers' CPU time.
+Steal hides the difference here. The only pair with similar steal is the second, where the rates are equal and the store needs 5 µs more, of 73 for all servers.
 
 **The warm-up and the training ran without a trash**, because they start from the default settings. So no AOT cache had its classes or profiles, and every instance's first delete loaded 43 classes on its loop.
 That took 45 ms on a busy machine without the cache. Both now enable it, a third of the training's tasks run below a retention of `none`, and the first delete loads no class of the product. The runs above precede that.
+
+With that fix, on a quiet host, 28 s after `cluster up`, with `--warmup 8s --duration 20s`:
+
+| | Without the trash | With it |
+|---|---|---|
+| Core-seconds that the host withheld | 44, 1, 1 | 4, 1, 2 |
+| Saturated, thousand ops/s | 296, 360, 359 | 324, 337, 323 |
+| Namenodes' CPU per operation, µs | 48.6, 41.6, 41.6 | 43.5, 43.2, 44.8 |
+| The store's | 14.9, 14.1, 14.1 | 18.5, 17.6, 18.6 |
+| Its cores in compaction, in the last 8 s that were sampled | None | 2.2, 2.0, 2.2 |
+
+**The goal is still missed: the median rate is 10% lower.** About 3 of the 7 µs are a compaction that the runs without a trash ended too early to reach, and would pay about 60% of later.
+The rest is applying and flushing the rows, and 2 µs in the namenodes. Only fewer rows would remove that.
 
 | Not built | Why |
 |---|---|
