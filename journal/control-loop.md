@@ -72,7 +72,7 @@ Most of that gain is from the collector's survey and from the coordinators' loop
 Left are the coordinators with 0.31 cores, the namenodes' loops with 0.23, compilers with 0.16, the store with 0.14, and the invoker's poll for exits with 0.05. Most of the first two is lease renewals.
 Fewer renewals would shorten the pause that an instance survives, so their rate stays.
 
-Ten idle instances and their cluster on 32 quiet cores used 0.49 to 0.57 cores without the compilers, in six samples 28 to 100 s after the start: the namenodes' loops 0.14 to 0.18 and their collectors 0.07 to 0.10,
+Ten idle instances and their cluster on 32 quiet cores used 0.52 to 0.57 cores without the compilers, in six samples 28 to 100 s after the start: the namenodes' loops 0.14 to 0.18 and their collectors 0.07 to 0.10,
 the coordinators 0.13 to 0.16, the store 0.10 to 0.12, and the poll for exits 0.03 to 0.05. The compilers added 0.25 after 100 s. Two fifths of the coordinators' and the store's samples are polls and sends, and no method of the product exceeds 3%.
 Keeping the files of `/proc` open would save the poll about 0.02 cores, and was not built.
 
