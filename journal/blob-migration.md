@@ -19,7 +19,7 @@ The marker is opened and read, because NFS may answer a `stat` from its cache. T
 ## What is copied
 
 The directory's listing, not the namespace. A scan of the namespace would miss the blobs that are sealed and not yet published, and would have to follow the trash, pins and garbage records.
-The command therefore needs no running cluster, and knows no format. Each copy is read back and compared, and a repeated command compares them all again, because it cannot know which were.
+The command therefore knows no format. At first it did not even contact the cluster, and so would have migrated one of protocol version 4, whose clients ignore the marker's text. It now connects once before the fence. Each copy is read back and compared, and a repeated command compares them all again, because it cannot know which were.
 
 Passes beside the load copy the read-only blobs, which are the sealed ones. They continue while each halves the remainder, as in the live migration of a virtual machine.
 After the fence one more pass copies the rest. A partial copy of an unsealed blob is collected through its writer's reserved key, which a fenced directory never lets the writer release.

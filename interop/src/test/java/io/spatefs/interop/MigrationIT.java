@@ -53,6 +53,11 @@ class MigrationIT {
     TestCluster.runSpate(config, "import", "--tree=" + tree, "/adopted");
     String url = MinioServer.createUrl();
 
+    // Only the cluster can show that its clients have this version, and so respect the fence.
+    assertThatThrownBy(
+            () -> TestCluster.runSpate(config, "migrate-contents", "--set=token.file=missing", url))
+        .hasMessageContaining("missing");
+
     try (JavaDriver old = new JavaDriver(config)) {
       old.writeFile("/reference", REFERENCE);
       referenceId = old.client.stat("/reference").getId();

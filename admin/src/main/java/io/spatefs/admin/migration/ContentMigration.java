@@ -3,6 +3,7 @@ package io.spatefs.admin.migration;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.client.content.ClusterMarker;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.ManagedBlobStore;
@@ -49,7 +50,22 @@ final class ContentMigration {
     completionFile = source.getMarker().root().resolve(COMPLETION_NAME);
   }
 
-  boolean isCopyComplete() throws IOException {
+  /** {@code copyOnly} has no effect once the directory refuses writes. */
+  void runSteps(boolean copyOnly, ProgressMeter progress) throws IOException {
+    if (!isCopyComplete()) {
+      reserveDestination();
+      copySealedBlobs();
+      if (copyOnly && source.getMarker().findDestination() == null) {
+        return;
+      }
+      fenceSource();
+      progress.printMessage(source.describeLocation() + " now refuses writes");
+      completeCopy();
+    }
+    bindDestination();
+  }
+
+  private boolean isCopyComplete() throws IOException {
     try {
       return Files.readString(completionFile).equals(destination.getLocation());
     } catch (NoSuchFileException _) {
@@ -59,8 +75,6 @@ final class ContentMigration {
 
   /** Makes every client, collector and restore refuse the bucket. */
   void reserveDestination() throws IOException {
-    // Only the owner can fence the directory, which another account would learn after the copy.
-    source.prepareFence();
     long clusterId = destination.readClusterMarker().clusterId();
     if (clusterId != reservationId) {
       checkArgument(

@@ -2,7 +2,9 @@ package io.spatefs.admin.migration;
 
 import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.admin.task.ThreadOption;
+import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.BlobStores;
+import io.spatefs.client.content.ClusterMarker;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.ManagedBlobStore;
 import io.spatefs.protocol.config.ConfigOptions;
@@ -48,25 +50,22 @@ public final class MigrateContentsCommand implements Callable<Integer> {
     try (var progress = new ProgressMeter("blobs verified", command.commandLine().getErr());
         var mirror = new BlobMirror(source, destination, threads.getThreadCount(), progress)) {
       ContentMigration migration = new ContentMigration(source, destination, mirror);
-      if (!migration.isCopyComplete()) {
-        migration.reserveDestination();
-        migration.copySealedBlobs();
-        if (!copyOnly) {
-          migration.fenceSource();
-          progress.printMessage(source.describeLocation() + " now refuses writes");
-          migration.completeCopy();
-        }
-        output.printf(
-            Locale.ROOT,
-            "%s, %,d bytes uploaded%n",
-            progress.formatProgress(),
-            mirror.getUploadedBytes());
-        if (copyOnly) {
-          output.println("repeat the command without --copy-only to complete the migration");
-          return 0;
+      if (source.getMarker().findDestination() == null) {
+        // This also refuses a cluster of an earlier version, whose clients would ignore the fence.
+        try (SpateClient client = SpateClient.connect(settings)) {
+          ClusterMarker.bindStore(client, source);
         }
       }
-      migration.bindDestination();
+      migration.runSteps(copyOnly, progress);
+      output.printf(
+          Locale.ROOT,
+          "%s, %,d bytes uploaded%n",
+          progress.formatProgress(),
+          mirror.getUploadedBytes());
+    }
+    if (copyOnly && source.getMarker().findDestination() == null) {
+      output.println("repeat the command without --copy-only to complete the migration");
+      return 0;
     }
     output.printf(
         "the migration is complete: set content.url=%s, restart the collector and all clients, and run 'spate fsck' before you delete %s%n",

@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.ObjectArrays;
 import io.spatefs.admin.content.BlobCopies;
 import io.spatefs.admin.content.DerivedBlobs;
 import io.spatefs.admin.task.ProgressMeter;
@@ -37,7 +36,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
 
 class ContentMigrationTest {
   private static final ClusterIdentity CLUSTER =
@@ -51,6 +49,7 @@ class ContentMigrationTest {
   private final ProgressMeter progress = new ProgressMeter("", new PrintWriter(new StringWriter()));
 
   private DirectoryBlobStore source;
+  private Settings settings;
   private ManagedBlobStore bucket;
 
   @BeforeEach
@@ -64,11 +63,11 @@ class ContentMigrationTest {
     source = new DirectoryBlobStore(Files.createTempDirectory(directory, "content"));
     source.initialize();
     source.readClusterMarker().reassignStore(CLUSTER.getId(), List.of());
-    bucket =
-        BlobStores.openStore(
-            Settings.DEFAULTS
-                .with(Setting.CONTENT_URL, MinioServer.createUrl())
-                .with(Setting.CONTENT_S3_ENDPOINT, MinioServer.getShared().getEndpoint()));
+    settings =
+        Settings.DEFAULTS
+            .with(Setting.CONTENT_URL, MinioServer.createUrl())
+            .with(Setting.CONTENT_S3_ENDPOINT, MinioServer.getShared().getEndpoint());
+    bucket = BlobStores.openStore(settings);
   }
 
   @Test
@@ -116,14 +115,14 @@ class ContentMigrationTest {
       BlobName collected = writeBlob(source, 1, "collected");
       writeBlob(source, 2, "kept");
       AtomicInteger requestCount = startOutageAt(failedIndex);
-      failed = !tryCommand("--copy-only", bucket.getLocation());
+      failed = !tryMigrate(/* copyOnly= */ true);
       source.deleteBlob(collected.fileId(), collected.key());
       writeBlob(source, 3, "later");
-      failed = failed || !tryCommand(bucket.getLocation());
+      failed = failed || !tryMigrate(/* copyOnly= */ false);
       assertThat(failed).isEqualTo(requestCount.get() > failedIndex);
       if (bucket.readClusterMarker().clusterId() != CLUSTER.getId()) {
         proxy.setRule(_ -> NONE);
-        runCommand(bucket.getLocation());
+        migrateBlobs(settings, /* copyOnly= */ false);
       }
       bucket.readClusterMarker().requireCluster(CLUSTER);
       assertThat(readBlobs(bucket)).isEqualTo(Map.of(2L, "kept", 3L, "later"));
@@ -134,12 +133,12 @@ class ContentMigrationTest {
   void laterRunUploadsOnlyNewAndDamagedBlobs() throws IOException {
     writeBlob(source, 1, "intact");
     BlobName damaged = writeBlob(source, 2, "12");
-    assertThat(runCommand("--copy-only", bucket.getLocation())).contains("8 bytes uploaded");
+    assertThat(migrateBlobs(settings, /* copyOnly= */ true)).isEqualTo(8);
     BlobCopies.replaceBlob(bucket, damaged, new ByteArrayInputStream(new byte[2]));
     BlobName writable = writeBlob(source, 3, "345");
     Files.setAttribute(source.getBlobPath(3, writable.key()), "unix:mode", 0644);
 
-    assertThat(runCommand(bucket.getLocation())).contains("5 bytes uploaded", "is complete");
+    assertThat(migrateBlobs(settings, /* copyOnly= */ false)).isEqualTo(5);
     assertThat(readBlobs(bucket)).isEqualTo(Map.of(1L, "intact", 2L, "12", 3L, "345"));
   }
 
@@ -148,7 +147,7 @@ class ContentMigrationTest {
     ContentMigration paused = new ContentMigration(source, bucket, mirror);
     paused.reserveDestination();
     long reservationId = bucket.readClusterMarker().clusterId();
-    runCommand(bucket.getLocation());
+    migrateBlobs(settings, /* copyOnly= */ false);
     writeBlob(bucket, 1, "new");
 
     // The reservation of the paused run may arrive only now.
@@ -156,7 +155,7 @@ class ContentMigrationTest {
     paused.fenceSource();
     paused.completeCopy();
     paused.bindDestination();
-    runCommand(bucket.getLocation());
+    migrateBlobs(settings, /* copyOnly= */ false);
 
     bucket.readClusterMarker().requireCluster(CLUSTER);
     assertThat(readBlobs(bucket)).isEqualTo(Map.of(1L, "new"));
@@ -179,7 +178,8 @@ class ContentMigrationTest {
   }
 
   private void assertRefusal(String url, String expectedText) {
-    assertThatThrownBy(() -> runCommand(url)).hasMessageContaining(expectedText);
+    assertThatThrownBy(() -> migrateBlobs(settings.with(Setting.CONTENT_URL, url), false))
+        .hasMessageContaining(expectedText);
   }
 
   /** Request {@code failedIndex} loses its reply, and then the bucket is unreachable. */
@@ -193,9 +193,9 @@ class ContentMigrationTest {
     return requestCount;
   }
 
-  private boolean tryCommand(String... arguments) {
+  private boolean tryMigrate(boolean copyOnly) {
     try {
-      runCommand(ObjectArrays.concat("--set=client.deadline=1ms", arguments));
+      migrateBlobs(settings.with(Setting.CLIENT_DEADLINE, "1ms"), copyOnly);
       return true;
     } catch (IOException | UncheckedIOException e) {
       assertThat(e).hasMessageContaining("content.url");
@@ -203,19 +203,14 @@ class ContentMigrationTest {
     }
   }
 
-  private String runCommand(String... arguments) throws IOException {
-    Path config =
-        Files.write(
-            directory.resolve("client.properties"),
-            List.of(
-                "content.directory=" + source.getLocation(),
-                "content.s3.endpoint=" + proxy.getEndpoint()));
-    String[] allArguments = ObjectArrays.concat("--config=" + config, arguments);
-    StringWriter output = new StringWriter();
-    MigrateContentsCommand command = new MigrateContentsCommand();
-    new CommandLine(command).setOut(new PrintWriter(output)).parseArgs(allArguments);
-    assertThat(command.call()).isZero();
-    return output.toString();
+  /** Returns the number of uploaded bytes. */
+  private long migrateBlobs(Settings bucketSettings, boolean copyOnly) throws IOException {
+    ManagedBlobStore proxied =
+        BlobStores.openStore(bucketSettings.with(Setting.CONTENT_S3_ENDPOINT, proxy.getEndpoint()));
+    try (BlobMirror newMirror = new BlobMirror(source, proxied, 2, progress)) {
+      new ContentMigration(source, proxied, newMirror).runSteps(copyOnly, progress);
+      return newMirror.getUploadedBytes();
+    }
   }
 
   private static BlobName createName(long fileId) {
