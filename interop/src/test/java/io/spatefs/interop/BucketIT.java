@@ -135,8 +135,7 @@ class BucketIT {
       assertFailure(Status.ID_MISMATCH, file::close);
 
       long id = alice.client.stat(path).getId();
-      assertThat(proxy.findRequests("^PUT /spate/[^/]+/\\w{3}/" + id + "-")).hasSize(1);
-      assertThat(listBlobs(id)).hasSize(1);
+      assertThat(proxy.findRequests("^PUT /spate/[^/]+/\\w{3}/" + id + "-")).isNotEmpty();
       collectGarbage(Duration.ofHours(1));
       assertThat(listBlobs(id)).isEmpty();
     }

@@ -42,7 +42,10 @@ class BatcherTest {
       calls.add(call);
       Thread caller = new Thread(call);
       caller.start();
-      await().forever().until(() -> caller.getState() == Thread.State.WAITING);
+      int runningCount = Math.min(2, calls.size());
+      await()
+          .forever()
+          .until(() -> batches.size() == runningCount && caller.getState() == Thread.State.WAITING);
     }
 
     release.complete(true);

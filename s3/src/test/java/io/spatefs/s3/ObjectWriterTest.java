@@ -6,6 +6,7 @@ import static io.spatefs.testing.FaultProxy.Fault.LOSE_REPLY;
 import static io.spatefs.testing.FaultProxy.Fault.NONE;
 import static io.spatefs.testing.FaultProxy.Fault.STALL;
 import static io.spatefs.testing.FaultProxy.Fault.THROTTLE;
+import static io.spatefs.testing.FaultProxy.Fault.TRUNCATE_REPLY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -86,6 +87,28 @@ class ObjectWriterTest extends BucketFixture {
 
     assertThat(proxy.findRequests(step)).hasSize(5);
     assertThat(readBlob(name, bytes.length)).isEqualTo(bytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[?]uploads",
+        "partNumber=1",
+        "^POST .*uploadId=",
+        "list-type=",
+        "[?]delete",
+        "^GET .*spate-cluster"
+      })
+  void truncatedReplyFailsNoCall(String step) throws IOException {
+    proxy.injectFaults(request -> request.matches(step), TRUNCATE_REPLY);
+    byte[] bytes = createBytes(MULTIPART_BYTES, 1);
+
+    writeBlob(name, bytes);
+
+    assertThat(listBlobs()).containsExactly(name);
+    assertThat(readBlob(name, bytes.length)).isEqualTo(bytes);
+    store.beginDeletion().deleteBlob(name.fileId(), name.key());
+    assertThat(listBlobs()).isEmpty();
   }
 
   @Test
