@@ -12,6 +12,7 @@ import io.spatefs.protocol.config.Setting;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
 class ReplicaDiscoveryScenarioTest {
@@ -26,6 +27,35 @@ class ReplicaDiscoveryScenarioTest {
     SpatePath file = scenario.makeDirectory(SpatePath.parse("/inputs")).resolve("file");
     runSuccessfully(scenario.first, createFile(file));
     readFile(file, 5);
+    Multiset<SimulatedProcess> receivers = countRequests();
+
+    readFile(file, 1);
+
+    assertThat(receivers.count(scenario.getOwner(file.getParent())))
+        .isLessThan(READS_PER_SECOND / 2);
+  }
+
+  @Test
+  void spreadsTheReadsOfACacheOnlyWhileItLacksAnAncestor() {
+    SpatePath file = scenario.makeDirectory(SpatePath.parse("/inputs")).resolve("file");
+    runSuccessfully(scenario.first, createFile(file));
+    readFile(file, 5);
+    ScenarioMount mount =
+        ScenarioMount.createMount(scenario, scenario.first, scenario.first.openCaches(1 << 27));
+    SimulatedProcess owner = scenario.getOwner(file.getParent());
+    Multiset<SimulatedProcess> receivers = countRequests();
+
+    scenario.runConcurrently(mount.client(), Collections.nCopies(100, Requests.stat(file)));
+    assertThat(receivers.count(owner)).isLessThan(50);
+
+    mount.loadCache(Requests.stat(file));
+    receivers.clear();
+    scenario.runConcurrently(mount.client(), Collections.nCopies(100, Requests.openForRead(file)));
+    assertThat(receivers.elementSet()).containsExactly(owner);
+  }
+
+  /** Returns the receivers of the client requests that are sent from now on. */
+  private Multiset<SimulatedProcess> countRequests() {
     Multiset<SimulatedProcess> receivers = HashMultiset.create();
     scenario
         .cluster
@@ -35,11 +65,7 @@ class ReplicaDiscoveryScenarioTest {
               receivers.add(sender.getPeer().getProcess(), envelope.hasClientRequest() ? 1 : 0);
               return false;
             });
-
-    readFile(file, 1);
-
-    assertThat(receivers.count(scenario.getOwner(file.getParent())))
-        .isLessThan(READS_PER_SECOND / 2);
+    return receivers;
   }
 
   private void readFile(SpatePath file, int seconds) {
