@@ -154,6 +154,7 @@ All grants from one instance share a **cache lease** of 456 ms, which each grant
 Nothing about grants is stored. Their records take up to an eighth of `namenode.cache.mib`, on top of that bound. Past it, the session with the most records loses its oldest directories, by an invalidation for which no write waits.
 A change is a conflict if another cache has asked for its key since the previous one. After 16 conflicts without a pause of 250 ms an entry is not granted, nor are the ranges of such a directory, except to a cache that has made all of the last 16 changes.
 Its time then goes only to a cache that asks a second time before another's change, and that has not delayed a write by 100 ms in the last 5 s.
+A directory that has had any conflict comes unlisted only with a second lookup between two changes of others. A holder loses its range after 16 invalidated names.
 
 ## Operations that span partitions
 

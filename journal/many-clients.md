@@ -30,7 +30,7 @@ or system calls a second, with a fault every 10 s and `client.cache.mode=leased`
 
 † Seven of the ten generators: the results of three were lost with the machines. ‡ Three of the ten; four more were ended before they had written a report. All files had at most 4 KiB.
 
-**Every target for many clients is missed**, so the full size was not run.
+**Every target for many clients is missed**, so the full size was not run. [Counting the messages](cache-traffic.md) later refuted the suspect below, and changed the autoscaler's rule.
 
 - **A thin connection costs an instance about 200 µs a request.** Ten instances were 81% busy at 41,000 requests a second, and 97% at the peak. With 10 clients the same fleet kept up.
 - **The autoscaler did not grow.** Its log has no decision. By its code, a queue gets more than one instance per four cores only if the loops have a core for 80% of the time, and here they waited for the host and the tunnel.
