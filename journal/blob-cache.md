@@ -17,3 +17,12 @@ A reader finds its block in the index again after the read, so a slot that was r
 A block that was damaged on its way from the bucket has a valid CRC. So a failed Merkle check drops the blob's blocks, and the next read fetches them again.
 
 An interrupt closes a `FileChannel`, and an unlinked file cannot be opened again. An `AsynchronousFileChannel` with a direct executor has positional I/O that ignores interrupts.
+
+**Result.** 40 concurrent `dd` processes read one file of 30,000,000 bytes through a new mount, from MinIO on loopback. These are the bytes that the open sockets had received afterwards, in single runs:
+
+| | With the cache | `mount.cache.mib=0` |
+|---|--:|--:|
+| `iflag=direct` | 30.8 MB | 549.7 MB |
+| Buffered | 30.8 MB | 30.1 MB |
+
+So the kernel's page cache already shares a file that fits into memory. The disk cache matters for what the kernel does not keep. Its cost in throughput was not measured.

@@ -33,3 +33,5 @@ That is safe only while no client can write to the bucket:
 **Cost.** Writes of more than 4 KiB fail from the fence until their client has restarted. That includes one listing of the directory and one of the bucket.
 
 **Tests.** `ContentMigrationTest` interleaves the steps with writers and a collector, and starts an outage at each request in turn. `MigrationIT` migrates a running cluster with files of version 0.1 under a writer.
+
+In one run by hand, with a mount that kept writing, the command was killed during the first pass and just after the fence. The third run completed. All 63 acknowledged files were in the bucket, and the next write got `EIO`.
