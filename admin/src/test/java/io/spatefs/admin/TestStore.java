@@ -8,6 +8,7 @@ import io.spatefs.admin.fsck.FsckReport;
 import io.spatefs.admin.storage.InMemoryRows;
 import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
+import io.spatefs.client.content.BlobStore;
 import io.spatefs.client.content.BlobStores;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.StoredContents;
@@ -19,7 +20,9 @@ import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
+import io.spatefs.protocol.wire.PageReference;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
@@ -150,24 +153,46 @@ final class TestStore implements AutoCloseable {
 
   /** Returns the bytes of a file as text. */
   String readFile(String path) throws IOException {
-    EntryRow file = Objects.requireNonNull(readNamespace().get(path), path);
+    return readFile(Objects.requireNonNull(readNamespace().get(path), path));
+  }
+
+  String readFile(EntryRow file) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     NamespaceRows rows = readRows();
     StoredContents.visitExtents(
         file.getContent().getExtentsList(),
-        page ->
-            ExtentPage.parseFrom(
-                rows.readRow(page.getPartition(), RecordKeys.encodePageKey(page.getKey()))),
+        page -> readPage(rows, page),
         extent -> {
           bytes.write(new byte[(int) extent.getFileOffset() - bytes.size()]);
-          try (InputStream input =
-              StoredContents.openExtent(
-                  BlobStores.openStore(loadSettings()), file.getId(), extent)) {
+          BlobStore blobStore =
+              extent.hasInlinePage()
+                  ? exportInlineBlob(rows, file.getId(), extent)
+                  : BlobStores.openStore(loadSettings());
+          try (InputStream input = StoredContents.openExtent(blobStore, file.getId(), extent)) {
             input.transferTo(bytes);
           }
         });
     bytes.write(new byte[(int) file.getSize() - bytes.size()]);
     return bytes.toString(StandardCharsets.UTF_8);
+  }
+
+  private static ExtentPage readPage(NamespaceRows rows, PageReference page) throws IOException {
+    return ExtentPage.parseFrom(
+        rows.readRow(page.getPartition(), RecordKeys.encodePageKey(page.getKey())));
+  }
+
+  /**
+   * Copies the inline blob of {@code extent} to a scratch store. It has the format of a blob file.
+   */
+  private BlobStore exportInlineBlob(NamespaceRows rows, long fileId, Extent extent)
+      throws IOException {
+    DirectoryBlobStore scratchStore =
+        new DirectoryBlobStore(loadSettings().with(Setting.CONTENT_DIRECTORY, "inline-blobs"));
+    scratchStore.initialize();
+    Files.write(
+        scratchStore.getBlobPath(fileId, extent.getBlobKey()),
+        readPage(rows, extent.getInlinePage()).getInlineBlob().toByteArray());
+    return scratchStore;
   }
 
   /** Returns the path of the first blob of a file. */
