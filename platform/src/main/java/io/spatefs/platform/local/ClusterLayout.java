@@ -36,7 +36,7 @@ public final class ClusterLayout {
 
   // Automatic ports lie below the kernel's ephemeral range. Namenodes have a range of their own,
   // so that they cannot take the port of a stopped role of another cluster.
-  private static final int FIRST_AUTOMATIC_ROLE_PORT = 16_000;
+  private static final int FIRST_AUTOMATIC_ROLE_PORT = 17_000;
   private static final int FIRST_AUTOMATIC_INSTANCE_PORT = 22_000;
   private static final int END_AUTOMATIC_PORT = 32_768;
 

@@ -9,13 +9,18 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClusterLayoutTest {
-  /** Without the reservation, 60 draws from 300 blocks repeat one in 99.8% of the runs. */
+  /** The store of FormatVersion4Test cannot change its ports. */
+  private static final int MAX_FIXTURE_PORT = 16_902;
+
+  /** Without the reservation, 60 draws from 250 blocks repeat one in 99.9% of the runs. */
   @Test
-  void clustersThatHaveNotStartedGetDistinctPorts() throws IOException {
+  void clustersThatHaveNotStartedGetDistinctPortsAboveThoseOfFixtures() throws IOException {
     List<String> addresses = new ArrayList<>();
     for (int index = 0; index < 60; index++) {
       addresses.add(ClusterLayout.createLocalValues(null, 0).get(Setting.STORE_ADDRESSES));
     }
-    assertThat(addresses).doesNotHaveDuplicates();
+    assertThat(addresses)
+        .doesNotHaveDuplicates()
+        .allMatch(address -> Integer.parseInt(address.split("[:,]")[1]) > MAX_FIXTURE_PORT);
   }
 }
