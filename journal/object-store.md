@@ -82,6 +82,14 @@ Scattered garbage also costs at least three metadata requests per partition. Sha
 Against `rclone serve s3`, a small and a multipart file were written, read, checked by fsck and collected. AWS was not tested, nor were the policy's conditions, which MinIO rejects.
 MinIO was killed three times while a mount wrote 600 MiB and 100 small files; every call succeeded and every byte matched. While it was suspended past the deadline, `fsync` failed with `EIO`, and the next one published the file.
 
+**Wrong guesses, found with a fault proxy on real processes.**
+
+| Guess | What happened | Now |
+|---|---|---|
+| Status 200 means success | S3 can send the status before it completes an upload, and the SDK accepts a reply that ends there. `fsync` returned, and the object never existed | An upload needs its ETag, a listing its `IsTruncated`, and a batch deletion a result, for which it is no longer quiet |
+| A truncated reply is an I/O error | For an error's body the SDK reports only the status. A migration, which first reads each absent copy, ended at the first truncated 404 | A 404 of type XML without a code is repeated |
+| All objects in `discarded/` and `deletions/` are records | The collector deleted a user's `PREFIX/discarded/sample1.fastq` | Only an empty object with a record's name counts |
+
 ## The SDK's 12 MB
 
 They are in `lib/s3`, on no class path, and `BlobStores` loads them for `content.url`. The client is built at the first request. The Hadoop jar has them relocated.

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.SdkResponse;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
@@ -166,7 +167,14 @@ final class Bucket {
         ListObjectsV2Request.builder().bucket(getName()).prefix(getKey(pathPrefix));
     ListObjectsV2Response page;
     do {
-      page = execute("list objects", client -> client.listObjectsV2(request.build()));
+      page =
+          execute(
+              "list objects",
+              client -> {
+                ListObjectsV2Response reply = client.listObjectsV2(request.build());
+                requireField("IsTruncated", reply.isTruncated());
+                return reply;
+              });
       Instant serverTime = getServerTime(page);
       for (S3Object object : page.contents()) {
         String path = object.key().substring(options.prefix().length());
@@ -185,6 +193,14 @@ final class Bucket {
         .firstMatchingHeader("Date")
         .map(text -> DateTimeFormatter.RFC_1123_DATE_TIME.parse(text, Instant::from))
         .orElseThrow(() -> new IOException("a reply for " + getUrl() + " has no Date header"));
+  }
+
+  /** The SDK takes status 200 without a body for success, but S3 can send the status early. */
+  static <T> T requireField(String name, @Nullable T value) throws IOException {
+    if (value == null) {
+      throw new IOException("the reply has no " + name);
+    }
+    return value;
   }
 
   static boolean hasCode(@Nullable Throwable failure, String code) {
@@ -207,6 +223,7 @@ final class Bucket {
       return (refusal.statusCode() >= FIRST_SERVER_ERROR && refusal.statusCode() != NOT_IMPLEMENTED)
           || refusal.isThrottlingException()
           || refusal.isClockSkewException()
+          || isTruncatedNotFound(refusal)
           || TRANSIENT_CODES.contains(getCode(refusal));
     }
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
@@ -217,13 +234,26 @@ final class Bucket {
     return false;
   }
 
+  /** The SDK hides a failure to read an error's body, which alone tells what is missing. */
+  private static boolean isTruncatedNotFound(S3Exception refusal) {
+    AwsErrorDetails details = refusal.awsErrorDetails();
+    return refusal.statusCode() == NOT_FOUND
+        && details != null
+        && details.errorCode() == null
+        && details
+            .sdkHttpResponse()
+            .firstMatchingHeader("Content-Type")
+            .orElse("")
+            .contains("/xml");
+  }
+
   private IOException convertFailure(String action, Exception failure) {
     String message = "cannot %s in content.url %s: ".formatted(action, getUrl());
     IOException converted;
     if (failure instanceof InterruptedException || failure instanceof AbortedException) {
       converted = new InterruptedIOException(message + "interrupted");
     } else if (failure instanceof S3Exception refusal && refusal.statusCode() == FORBIDDEN) {
-      converted = new AccessDeniedException(null, null, message + failure.getMessage());
+      converted = new AccessDeniedException(getUrl(), null, message + failure.getMessage());
     } else {
       converted = new IOException(message + failure.getMessage());
     }

@@ -49,8 +49,12 @@ final class DiscardedBlobs {
           int slash = path.lastIndexOf('/');
           BlobName name =
               BlobName.parsePath(path.substring(PREFIX.length(), Math.max(PREFIX.length(), slash)));
-          HeadObjectResponse blob = name == null ? null : bucket.findObject(name.formatPath());
-          if (name != null && blob != null && isWrittenWith(blob, path.substring(slash + 1))) {
+          if (name == null || record.size() != 0) {
+            // It is a user's object, or that of a cluster with a longer prefix.
+            return true;
+          }
+          HeadObjectResponse blob = bucket.findObject(name.formatPath());
+          if (blob != null && isWrittenWith(blob, path.substring(slash + 1))) {
             bucket.deleteObject(name.formatPath());
           }
           if (blob != null || age.compareTo(maxAge) >= 0) {

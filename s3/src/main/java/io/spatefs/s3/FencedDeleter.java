@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -28,6 +29,8 @@ import software.amazon.awssdk.services.s3.model.S3Error;
  */
 final class FencedDeleter implements BlobStore.Deleter {
   static final String INTENT_PREFIX = "deletions/";
+
+  private static final Pattern INTENT_PATH = Pattern.compile(INTENT_PREFIX + "[0-9a-f-]{36}");
 
   /** S3 accepts a signature for 15 minutes, and the signer's clock may be as far ahead. */
   private static final Duration INTENT_LIFETIME = Duration.ofMinutes(31);
@@ -51,7 +54,7 @@ final class FencedDeleter implements BlobStore.Deleter {
   static void awaitDeletions(Bucket bucket) throws IOException {
     for (int pollCount = 0; ; pollCount++) {
       List<Duration> ages = new ArrayList<>();
-      bucket.listObjects(INTENT_PREFIX, (path, object, age) -> ages.add(age));
+      listIntents(bucket, (path, object, age) -> ages.add(age));
       Duration remaining =
           INTENT_LIFETIME.minus(ages.stream().min(Duration::compareTo).orElse(INTENT_LIFETIME));
       if (remaining.compareTo(Duration.ZERO) <= 0) {
@@ -98,8 +101,8 @@ final class FencedDeleter implements BlobStore.Deleter {
   @Override
   public void deleteAbandonedUploads(Duration maxAge) throws IOException {
     DiscardedBlobs.deleteAll(bucket, maxAge);
-    bucket.listObjects(
-        INTENT_PREFIX,
+    listIntents(
+        bucket,
         (path, object, age) -> {
           if (age.compareTo(INTENT_LIFETIME) > 0) {
             bucket.deleteObject(path);
@@ -107,6 +110,16 @@ final class FencedDeleter implements BlobStore.Deleter {
           return true;
         });
     MultipartUpload.abortOldUploads(bucket, maxAge);
+  }
+
+  /** Skips a user's objects, and those of a cluster with a longer prefix. */
+  private static void listIntents(Bucket bucket, Bucket.ObjectVisitor visitor) throws IOException {
+    bucket.listObjects(
+        INTENT_PREFIX,
+        (path, object, age) -> {
+          boolean intent = object.size() == 0 && INTENT_PATH.matcher(path).matches();
+          return !intent || visitor.visitObject(path, object, age);
+        });
   }
 
   private void deleteBatch(List<BlobName> names) throws IOException {
@@ -135,7 +148,8 @@ final class FencedDeleter implements BlobStore.Deleter {
 
   /** Adds the attempt's intent to {@code endedIntents}, unless the batch may still take effect. */
   private DeleteObjectsResponse sendBatch(
-      S3Client client, List<ObjectIdentifier> objects, List<String> endedIntents) {
+      S3Client client, List<ObjectIdentifier> objects, List<String> endedIntents)
+      throws IOException {
     String intent = INTENT_PREFIX + UUID.randomUUID();
     Runnable announcement =
         () -> {
@@ -150,11 +164,14 @@ final class FencedDeleter implements BlobStore.Deleter {
               request ->
                   request
                       .bucket(bucket.getName())
-                      .delete(delete -> delete.objects(objects).quiet(true))
+                      .delete(delete -> delete.objects(objects))
                       .overrideConfiguration(
                           options ->
                               options.putExecutionAttribute(
                                   S3Clients.BEFORE_TRANSMISSION, announcement)));
+      if (response.deleted().isEmpty() && response.errors().isEmpty()) {
+        throw new IOException("the reply has no result for any key");
+      }
       endedIntents.add(intent);
       return response;
     } catch (SdkException e) {

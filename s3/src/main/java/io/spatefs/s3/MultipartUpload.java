@@ -48,14 +48,19 @@ final class MultipartUpload {
     creation =
         new FutureTask<>(
             () ->
-                bucket
-                    .execute(
-                        "start an upload",
-                        client ->
-                            client.createMultipartUpload(
-                                request ->
-                                    request.bucket(bucket.getName()).key(key).metadata(metadata)))
-                    .uploadId());
+                bucket.execute(
+                    "start an upload",
+                    client ->
+                        Bucket.requireField(
+                            "UploadId",
+                            client
+                                .createMultipartUpload(
+                                    request ->
+                                        request
+                                            .bucket(bucket.getName())
+                                            .key(key)
+                                            .metadata(metadata))
+                                .uploadId())));
   }
 
   static long getPartLength(int partIndex) {
@@ -162,18 +167,20 @@ final class MultipartUpload {
               client ->
                   failure != null
                       ? null
-                      : client
-                          .uploadPart(
-                              request ->
-                                  request
-                                      .bucket(bucket.getName())
-                                      .key(key)
-                                      .uploadId(uploadId)
-                                      .partNumber(partNumber)
-                                      .overrideConfiguration(
-                                          bucket.createUploadOptions(end - start)),
-                              bytes.createBody(start, end))
-                          .eTag());
+                      : Bucket.requireField(
+                          "ETag",
+                          client
+                              .uploadPart(
+                                  request ->
+                                      request
+                                          .bucket(bucket.getName())
+                                          .key(key)
+                                          .uploadId(uploadId)
+                                          .partNumber(partNumber)
+                                          .overrideConfiguration(
+                                              bucket.createUploadOptions(end - start)),
+                                  bytes.createBody(start, end))
+                              .eTag()));
       IOException earlierFailure = failure;
       if (earlierFailure != null) {
         throw earlierFailure;

@@ -158,15 +158,19 @@ final class ObjectWriter implements BlobStore.WritableBlob {
     bucket.execute(
         "store a blob",
         client ->
-            client.putObject(
-                request ->
-                    request
-                        .bucket(bucket.getName())
-                        .key(key)
-                        .metadata(createMetadata())
-                        .ifNoneMatch(ifNoneMatch)
-                        .overrideConfiguration(bucket.createUploadOptions(length)),
-                staged.createBody(0, length)));
+            Bucket.requireField(
+                "ETag",
+                client
+                    .putObject(
+                        request ->
+                            request
+                                .bucket(bucket.getName())
+                                .key(key)
+                                .metadata(createMetadata())
+                                .ifNoneMatch(ifNoneMatch)
+                                .overrideConfiguration(bucket.createUploadOptions(length)),
+                        staged.createBody(0, length))
+                    .eTag()));
   }
 
   private void completeUpload(MultipartUpload current) throws IOException {
@@ -176,14 +180,18 @@ final class ObjectWriter implements BlobStore.WritableBlob {
     bucket.execute(
         "store a blob",
         client ->
-            client.completeMultipartUpload(
-                request ->
-                    request
-                        .bucket(bucket.getName())
-                        .key(key)
-                        .uploadId(uploadId)
-                        .ifNoneMatch(ifNoneMatch)
-                        .multipartUpload(completed -> completed.parts(parts))));
+            Bucket.requireField(
+                "ETag",
+                client
+                    .completeMultipartUpload(
+                        request ->
+                            request
+                                .bucket(bucket.getName())
+                                .key(key)
+                                .uploadId(uploadId)
+                                .ifNoneMatch(ifNoneMatch)
+                                .multipartUpload(completed -> completed.parts(parts)))
+                    .eTag()));
   }
 
   private boolean isMultipart() {

@@ -13,6 +13,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -45,6 +48,8 @@ public final class FaultProxy implements Closeable {
     DISCONNECT,
     /** No reply and no effect, until the client ends the connection. */
     STALL,
+    /** Status 200 without a length, and then the connection ends, without an effect. */
+    EMPTY_REPLY,
     /** The request takes effect, and then the connection ends. */
     LOSE_REPLY,
     /** The request takes effect, and the reply lacks its last byte. */
@@ -144,6 +149,7 @@ public final class FaultProxy implements Closeable {
         case INTERNAL_ERROR -> output.write(createErrorReply("500 Error", "InternalError"));
         case DISCONNECT -> {}
         case STALL -> input.transferTo(OutputStream.nullOutputStream());
+        case EMPTY_REPLY -> output.write(createEmptyReply());
         case LOSE_REPLY -> fetchReply(request, body);
         case TRUNCATE_REPLY -> {
           byte[] reply = fetchReply(request, body);
@@ -180,6 +186,12 @@ public final class FaultProxy implements Closeable {
       ignoreFailure(() -> upstream.getInputStream().transferTo(reply));
       return reply.toByteArray();
     }
+  }
+
+  private static byte[] createEmptyReply() {
+    String date = DateTimeFormatter.RFC_1123_DATE_TIME.format(ZonedDateTime.now(ZoneOffset.UTC));
+    return ("HTTP/1.1 200 OK\r\nConnection: close\r\nDate: " + date + HEAD_END)
+        .getBytes(ISO_8859_1);
   }
 
   private static byte[] createErrorReply(String status, String code) {
