@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spatefs.client.content.ForeignDirectoryException;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.testing.ExpectedFailure;
 import io.spatefs.testing.FaultProxy;
 import io.spatefs.testing.MinioServer;
 import java.io.IOException;
@@ -142,6 +143,16 @@ class MigrationIT {
 
     assertThat(countRequestedBytes(pattern) - initialBytes)
         .isBetween((long) REFERENCE.length, 2L * REFERENCE.length);
+  }
+
+  @Test
+  @ExpectedFailure("the cluster does not record which store has its blobs")
+  void collectorRefusesAnEmptyPrefixWhileTheBlobsAreInAnother() throws IOException {
+    String option = "--set=content.url=" + MinioServer.createUrl();
+    TestCluster.runSpate(config, "collector", "--init", option);
+
+    assertThatThrownBy(() -> TestCluster.runSpate(config, "collector", "--once", option))
+        .hasMessageContaining("content.url");
   }
 
   private static String readText(JavaDriver driver, String path) throws IOException {
