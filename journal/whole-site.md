@@ -37,3 +37,9 @@ joined the backlog, which reached 20,000 requests and lasted 36 s. The rule for 
 | **No third ejection of a partition's owner within 5 s** | Chosen. Two failed owners in a row point at the partition. The mark follows the partition: on the instance, it was lost when the balancer moved the partition |
 
 In `FleetTest`, a delay that follows one partition ejects 2 of 20 instances in 5 s, against 11.
+
+## Questions after the first runs
+
+5. With 42 machines for namenodes, 1,000 clients saturated the loops and the 12 generators' tunnels together. Do they hold with 78 and 40?
+6. The two store machines that survived the loss of a zone were saturated, with a third of their cores stolen. Does a store of two machines in each zone recover in 10 s?
+7. 60 mounts ran out of workers, on a store whose commits took 25 ms when idle. Where is the limit of 200 mounts on 40 machines?
