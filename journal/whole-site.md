@@ -43,3 +43,4 @@ In `FleetTest`, a delay that follows one partition ejects 2 of 20 instances in 5
 5. With 42 machines for namenodes, 1,000 clients saturated the loops and the 12 generators' tunnels together. Do they hold with 78 and 40?
 6. The two store machines that survived the loss of a zone were saturated, with a third of their cores stolen. Does a store of two machines in each zone recover in 10 s?
 7. 60 mounts ran out of workers, on a store whose commits took 25 ms when idle. Where is the limit of 200 mounts on 40 machines?
+8. Does the cold burst hold, now that a backlog no longer ejects each owner?
