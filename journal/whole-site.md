@@ -10,6 +10,14 @@
 3. Do three store machines with the coordinators carry the full rate, and survive the loss of a zone at it? Three of 4 cores were [nearly full at a quarter](many-clients.md#the-quarter), because of packets that loopback does not have.
 4. Do 1,000 caching clients and 200 mounts hold? Their generators alone need more than 32 cores. The quarter goes first again, after each change.
 
+The first runs left these open:
+
+5. With 42 machines for namenodes, 1,000 clients saturated the loops and the 12 generators' tunnels together. Do they hold with 78 and 40?
+6. The two store machines that survived the loss of a zone were saturated, with a third of their cores stolen. Does a store of two machines in each zone recover in 10 s?
+7. 60 mounts ran out of workers, on a store whose commits took 25 ms when idle. Where is the limit of 200 mounts on 40 machines?
+8. Does the cold burst hold, now that a backlog no longer ejects each owner?
+9. The fleet stopped at the 400 cores of its machines. Does it reach 600 on 150 machines, with generators that are not saturated?
+
 All machines are virtual, with TLS, a round trip of 2 ms, and 4 cores unless stated otherwise. Bursts are the standard one, with a fault every 10 s. Pairs are reads / writes.
 
 ## Cold entries
@@ -38,9 +46,89 @@ joined the backlog, which reached 20,000 requests and lasted 36 s. The rule for 
 
 In `FleetTest`, a delay that follows one partition ejects 2 of 20 instances in 5 s, against 11.
 
-## Questions after the first runs
 
-5. With 42 machines for namenodes, 1,000 clients saturated the loops and the 12 generators' tunnels together. Do they hold with 78 and 40?
-6. The two store machines that survived the loss of a zone were saturated, with a third of their cores stolen. Does a store of two machines in each zone recover in 10 s?
-7. 60 mounts ran out of workers, on a store whose commits took 25 ms when idle. Where is the limit of 200 mounts on 40 machines?
-8. Does the cold burst hold, now that a backlog no longer ejects each owner?
+## The standard burst, and the size of the store
+
+| Build | Store and coordinators | Machines for namenodes; generators | Worst-window p99, ms | p50, ms | Server CPU, µs | Instances | Probe's p99, ms |
+|---|---|---|---|---|---|---|---|
+| 301c2db2 | 6 and 3 | 100; 12 | 553 / 598 | 29 / 39 | 275 | 105 | 30 |
+| 07e1dedf | 3 of 8 cores for both | 42; 12 of 8 cores | 131 / 301 | 15 / 52 | 170 | 44 | 11 |
+| The same, at most 26 instances | The same | The same | 270 / 389 | 10 / 40 | 147 | 29 | 12 |
+| The same, at most 26 instances | 3 of 4 cores for both | The same | 7,471 / 7,832 | 12 / 99 | 142 | 28 | 11 |
+| f91acd66 with the [limit on ejections](#a-thousand-clients), which made one | 6 and 3 | 78; 40 of 6 cores | 49 / 88 | 5.5 / 19 | 230 | 64 | 9 |
+
+No operation was wrong or unfinished. The rows are on different machines, except the three of 07e1dedf.
+
+- **The fleet grows to about one instance per machine**, whatever their number. With 100, each of the 12 generators sent 58,000 TCP segments a second through its tunnel, and the latency was worse than with 44. With 40 generators a large fleet did no harm.
+- **Three store machines of 8 cores carry the burst**, although two of them lost up to half of their cores to their hosts. Three of 4 cores had a third of a core idle, half of their busy time in the kernel, and a backlog that cleared 4 s after the peak.
+  They already had [paced queries](commit-packets.md). `store.batch.interval=5ms` with `coordinator.query.rate=4000` was not tried.
+- **The bill.** With one core for each instance, a day with two one-hour bursts takes 576 core-hours for that store and 308 for 10 to 44 instances: 884, against the goal of 600 and 1,632 for a fixed fleet. The 42 spares hold 8.5 GiB and no core while suspended,
+  but each is trained again every 15 minutes for about 32 CPU seconds, which is 36 core-hours a day. A store of 4-core machines would give 596.
+
+## A lost zone at the full rate
+
+One of three zones was cut off silently, lost its power a second later, and returned after 20 s. No operation failed or was wrong.
+
+| Store machines | Longest operation | p99 normal again | Redundancy |
+|---|---|---|---|
+| 1 of 8 cores in each zone, with the coordinator; no other fault | 37 s | Not before the zone had returned | Two shards after 9 s, the third after 28 s |
+| 2 of 4 cores in each zone, coordinators apart; a namenode fault every 10 s | 5.9 s | After 8 s: 47 / 150 ms, against 20 to 55 / 50 to 70 before | All shards at the first check, 30 s after the return |
+
+In the first run the partitions had new owners within 2 s, and a few within 6. But the two surviving store machines had a third of their cores stolen and one idle, and every quorum now needed both. The median commit went from 30 to 170 ms,
+and the service ran at 60 to 95% of the load. Some writes waited for 35 s while most took a few hundred milliseconds; the commit windows' fair queue is the suspect, and was not examined. **Size the store so that two zones carry the peak.**
+
+## A thousand clients
+
+`pipeline --clients nodes` with `client.cache.mode=leased`, after the changes of [cache-traffic.md](cache-traffic.md). No answer was wrong.
+
+| Build | Machines for namenodes; generators | Worst-window p99, ms | p50, ms | Unfinished | Ejections | Server CPU, µs |
+|---|---|---|---|---|---|---|
+| 2b11688a | 42; 12 of 8 cores | 24,642 / 24,642 | 2,966 / 2,703 | 5,569 | 36 | 350 |
+| f91acd66 | 78; 40 of 6 cores | 5,145 / 5,145 | 9 / 33 | 0 | 76 | 388 |
+| The same with the limit on ejections | The same | 4,981 / 4,882 | 10 / 29 | 0 | 44 | 382 |
+
+**The goal, 1.5 times 49 / 88 ms, is missed by far.** An instance saturates near 4,000 requests a second when each arrives in its own packet, so 42 machines are too few. On 78 the rate holds, and quiet seconds of the peak have a p99 of about 90 / 180 ms.
+The tail comes from lost instances: after one of them, a successor had 25,000 pending requests and refused 42,000 a second. The simulator shows the same when the owner of the top directories freezes.
+
+Ejections looked like the cause, since each replaces a warm instance by a compiling one. The commit "Try one ejection for delay per probation in a busy fleet" halved them and changed nothing else, so the next commit removes it.
+Not tried: replicas of the busiest directories before their owner fails, and one lease for all instances.
+
+## Two hundred mounts
+
+`tasks --max-file-bytes 4096` with `client.cache.mode=leased`, five mounts on each generator, and the [change to path walks](busy-directories.md). A task is 147 system calls. No answer was wrong.
+
+| Build | Mounts; workers | Calls a second | p99, ms | p50, ms | Unfinished |
+|---|---|---|---|---|---|
+| 2b11688a | 60; 2,400 | Saturated near 50,000 | Infinite | | 5% |
+| f91acd66 | 190 of 200; 8,000 | 56,000 for 25 s | 69 / 180 | 0.6 / 22 | 0 |
+| The same run | | Rising to 113,000 in 25 s | 162 / 344; worst window 233 / 537 | 0.7 / 23 | 0 |
+
+The first run's store machines had 3 of 8 cores stolen, and a commit took 25 to 40 ms. A task then took 10 s, and the workers ran out. An earlier attempt failed in its setup, for which 30 s were too few.
+
+In the second run one mount was frozen for 5 s and another killed and restarted. Their two generators are reported apart: no wrong answer, and 37 of 1,678 tasks unfinished. The rates above are those of the other 38.
+
+**250,000 calls a second were not offered, because one partition would not carry them.** It holds the run's shared directories and gets about 9 requests a task: 3,600 a second and two thirds of a core at 56,000 calls,
+and a saturated instance at the end of the ramp. Read replicas do not serve caching mounts, and a split moves no old name. The split policy's limit of 6,000 operations a second for a partition also assumes batched requests.
+
+## Hundreds of instances
+
+`autoscaler.target.rate=417`, and two bursts of 60 s and a peak of 20 s in one run.
+
+| Build | Machines for namenodes; generators | Most instances | Worst-window p99, ms | p99 of each peak, ms | Unfinished | Return |
+|---|---|---|---|---|---|---|
+| 301c2db2 | 100; 12 | 461 | 4,260 / 4,227 | 3,817 / 3,785 and 1,335 / 1,311 | 0 | 88 and 141 instances after 65 s |
+
+The autoscaler stops at the machines' core count while there is a queueing delay. The loops were a third busy; each generator sent 80,000 segments a second and each coordinator 100,000, and the median generator's read p99 in the second peak was 256 ms.
+Scale-in takes two steps of about 35 s, because hundreds of idle instances together look like the load of 90. A second attempt, on 152 machines, produced nothing: its script reached the machines 55 s late, and the generators' setup missed its deadline.
+
+These two ran on the first row's machines and build, beside `pipeline` at 10,000 ops/s:
+
+| Scenario | Result | Goal |
+|---|---|---|
+| 20 to 500 instances in 30 s | Store reads went from 73 to 107 a second, 1.47 times. All entries were cached before, so both figures are small | 1.5 times |
+| All 500 killed at once | The longest stall was 1.8 s, and latency was normal after 20 s | 30 s |
+| A write to a directory with over 400 sharers, none frozen | 86 to 210 ms in 8 writes | |
+| One frozen | 325, 352 and 594 ms | 350 ms |
+| 20 frozen | 494 and 2,649 ms | 350 ms |
+
+The storm began 40 s after its 420 instances had been requested, and its own load had a backlog of 5 s from the start, which took 40 s to clear. The instances were probably still compiling. It was not repeated.
