@@ -1,6 +1,6 @@
 # Independent audit
 
-A model that wrote none of Spate's code did this audit. The last commit audited for version 0.1 is `2c143f8`; [version 0.2](#version-02) and [its new Raft](#version-02-with-its-own-raft-and-split-directories) have their own sections.
+A model that wrote none of Spate's code did this audit. The last commit audited for version 0.1 is `2c143f8`; [version 0.2](#version-02) and [its new Raft](#version-02-with-its-own-raft-and-split-directories) have their own sections, as do [the last changes before the release](#client-caches-mounts-and-the-trash).
 No answer was wrong and no acknowledged write was lost, in 29.4 million recorded operations on separate machines (up to `2336d6b`)
 and 13.8 million later ones **on one machine, in network namespaces**. In the latter, every stall and recovery target was met when faults did not overlap.
 At that commit a namenode host that was cut off from its peers during a resize stalled operations for up to 2.8 s (finding 17). Finding 16 is open.
@@ -355,3 +355,69 @@ One further history was discarded. Its shell's exit sent SIGHUP to a paused reco
 - `FleetTest.collapsedInstanceIsEjectedWithoutHeadroom` expects the first outlier's probation to end.
 
 Not covered: power losses, old or full disks, PostgreSQL failovers, NFS, Hadoop's new walks, and fleets of more than 7 instances.
+
+## Client caches, mounts and the trash
+
+An auditor who wrote none of them read the changes to caches, mounts, pins and horizons since `301c2db2`, and tested them on real processes. No answer was wrong and no acknowledged write was lost.
+
+### Method
+
+Three store nodes, three coordinators, the invokers, the collector and each client had their own network namespace on one overloaded machine. The trash was on, TLS was off except in the first pass of each kind, and directories split at a low rate.
+Faults were drawn at random: kills, pauses of up to 20 s, full, partial and one-way partitions, packet loss and connection resets. Each pass ended with a kill of every server, final reads and `fsck --checksums`, which was always clean.
+The recorders and checkers share no code with Spate, and are not in the repository.
+
+| Promise | Through the Java client | Through mounts |
+|---|---|---|
+| Linearizable, also from a cache | Each subtree's whole history fits one order of a model with names, permissions, link counts, pages and bytes | Each value has one writer, which changes mounts and reads from the others at once. A read returns a version between the last one acknowledged before it and the last one started during it |
+| A `chmod` or `chown` applies at once | Four users, and modes that allow a search but no listing | `stat`, `open` and `fstatat` below idle and busy directories, also through `.` and a symbolic link |
+| Exact directory times | They advance with each child, and never go back | The mtime equals that on a mount without a cache, through `.`, `..`, a link and `fstat`, while others walk paths through the directory |
+| Atomic rename | Moves of ancestors beside operations below them | A tree moves between two parents, and a file is replaced |
+| Exactly once | Deadlines of 25 ms, `resume` in another process, and repeated `resume` | One of the racing `mkdir` calls succeeds, and a log has each append once |
+| Durable, and never wrong in an outage | The final reads are part of the history | The same |
+| A deleted open file stays readable | Readers hold files for longer than the retention | A mount is frozen for 14 s after the first opens that follow a burst, while the files are deleted without the trash |
+| A marker implies the data | | 250 open files have unpublished writes. The mount is killed once another one sees the marker, or earlier. Every second mount has 256 descriptors |
+
+The Java load has read-mostly subtrees for the cache: siblings with over 16 changing names, a directory of 280 subdirectories, and changing ancestors.
+Its checker reported all 32 violations that were planted in the pass with every subtree. The checker of the mounts reported every planted stale read, 30 in each full pass.
+
+### Results
+
+| Java pass | Commit | Faults | Operations | Cache hits | Violations |
+|---|---|---|---|---|---|
+| `leased`, two passes that were starved of CPU | `f91acd66` | 67 | 57,671 | 20,553 | 0 |
+| `leased` | `0307f047` | 26 | 90,382 | 34,544 | 0 |
+| `off` | `0307f047` | 21 | 24,727 | | 0 |
+| `leased`, read-mostly subtrees, mainly faults of namenodes | `0307f047` | 40 | 657,735 | 372,986 | 0 |
+| `leased`, six partitions, so that some have read replicas | `0307f047` | 27 | 357,856 | 172,961 | 0 |
+| `leased`, every subtree | `0307f047` | 32 | 331,839 | 109,324 | 0 |
+| `leased` | `a955cfad` | 27 | 292,506 | 128,198 | 0 |
+| `off` | `a955cfad` | 26 | 82,339 | | 0 |
+
+Two shared mounts were `leased` and one was `off`. One more of each mode was frozen and killed.
+
+| Mount pass | Commit | Faults | Records | Deleted files read | Kills at a marker | Violations |
+|---|---|---|---|---|---|---|
+| Full; the recorder failed to start the last two mounts | `f91acd66` | 26 | 8,595 | | | 0 |
+| Full | `f91acd66` | 40 | 27,193 | 5 | 4 | 0 |
+| Only permissions | `f91acd66` | 0 | 107,474 | | | 0 |
+| Only times and listings | `f91acd66` | 16 | 64,234 | | | 0 |
+| Full | `0307f047` | 29 | 13,113 | 3 | 2 | 0 |
+| Only pins and markers | `0307f047` | 22 | 101 | 18 | 23 | 0 |
+| Full | `a955cfad` | 27 | 48,073 | 11 | 8 | 0 |
+
+In the two starved passes, single operations took up to 94 s, once without any fault. All roles then shared one scheduler group with the recordings of the AOT caches, and the coordinators' loops lagged by 10 s.
+With a session for each role and no recording of the store's cache, the two Java passes at `a955cfad` took at most 4.3 s for an operation. Earlier ones took up to 32 s, beside a pause of 20 s and kills of all store nodes. Stall bounds were not checked.
+
+### Wrong guesses
+
+- A `stat` now brings a small directory's other entries, so the handle of a file might reveal its siblings behind a closed ancestor. A simulated cache got no entry: `stat` ignores the file's own handle.
+- A read replica might fail on a cache's request for a grant, which it now receives. It selects no grant at all.
+- `RecentTakeovers` indexes instances by owner, which might be missing. The table is updated only while an instance is active, and then every partition has an owner.
+
+### Changed tests
+
+Every line that was removed from a test was read, and no test became weaker. Two expected failures in `KernelCacheTest` became ordinary tests. `ChunkSplitterTest` went with its class, and `StealMeterTest` became `CpuMeterTest`.
+`ImportIT` expects the refusal for more sources. `ContentsIT` runs 120 random steps on a bucket, and still 3,000 on a directory.
+
+Not covered: buckets, PostgreSQL, the gateway and Hadoop, imports, restores from the trash, locks, mappings, private mounts, stopped clocks, power losses, and fleets of more than seven namenodes.
+The check of pins does not show that the collector tried to delete those blobs during the freeze.
