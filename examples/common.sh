@@ -5,9 +5,10 @@ set -euo pipefail
 repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 spate=$repository/bin/spate
 work_directory=$(mktemp -d)
+fault_exit_status=0
 
 clean_up() {
-  local exit_status=$?
+  local exit_status=$(($? | fault_exit_status))
   for name in mount second-mount; do
     if mountpoint -q "$work_directory/$name"; then
       fusermount3 -uz "$work_directory/$name"
@@ -19,6 +20,7 @@ clean_up() {
   else
     echo "failed; the logs are in $work_directory" >&2
   fi
+  exit "$exit_status"
 }
 trap clean_up EXIT
 
@@ -32,18 +34,22 @@ start_mounts() {
 }
 
 # Runs a command, and kills or freezes a namenode about every two seconds until it has exited.
+# If the chaos run fails, the outputs are still compared, and the script fails when it exits.
 run_with_faults() {
   "$@" &
-  local process_id=$! seed=0 exit_status=0
-  while ((exit_status == 0)) && kill -0 "$process_id" 2>/dev/null; do
+  local process_id=$! seed=0
+  while ((fault_exit_status == 0)) && kill -0 "$process_id" 2>/dev/null; do
     "$spate" chaos run random --faults kill_instance,freeze_instance --fault-interval 1500ms \
       --duration 20s --rate 50 --race-groups 1 --no-fsck --seed $((++seed)) \
-      >>"$work_directory/faults.log" 2>&1 || exit_status=$?
+      >>"$work_directory/faults.log" 2>&1 || fault_exit_status=$?
   done
   wait "$process_id"
   awk '$2 == "s" && $3 ~ /_instance$/ { print $3 }' "$work_directory/faults.log" | sort | uniq -c
   "$spate" fsck | tail -n 1
-  return "$exit_status"
+  if ((fault_exit_status != 0)); then
+    echo "spate chaos exited with $fault_exit_status; from faults.log:" >&2
+    grep -E '^Over --stall-margin|wrong, |^spate ' "$work_directory/faults.log" >&2 || true
+  fi
 }
 
 # SPATE_CLUSTER_OPTIONS adds options, such as --set=content.url=s3://BUCKET/PREFIX.
