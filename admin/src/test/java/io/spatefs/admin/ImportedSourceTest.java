@@ -14,6 +14,7 @@ import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.StoreAdmin;
+import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -78,6 +79,17 @@ class ImportedSourceTest {
 
   private static EntryRow readEntry(String path) {
     return Objects.requireNonNull(store.readNamespace().get(path));
+  }
+
+  @Test
+  @ExpectedFailure("an import without --own-source leaves no mark in its source")
+  void refusesToOwnASourceThatAnotherImportHasAdopted() throws Exception {
+    store.runCommand(new ImportCommand(), "--bulk", "--tree", tree, "/reader");
+
+    assertThatThrownBy(
+        () ->
+            store.runCommand(
+                new ImportCommand(), "--bulk", "--own-source", "--tree", tree, "/second"));
   }
 
   @Test
