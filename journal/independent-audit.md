@@ -392,6 +392,8 @@ Its checker reported all 32 violations that were planted in the pass with every 
 | `leased`, every subtree | `0307f047` | 32 | 331,839 | 109,324 | 0 |
 | `leased` | `a955cfad` | 27 | 292,506 | 128,198 | 0 |
 | `off` | `a955cfad` | 26 | 82,339 | | 0 |
+| `leased`, after the last fixes | `ba116a68` | 22 | 219,091 | 96,287 | 0 |
+| `off`, after the last fixes | `ba116a68` | 12 | 71,204 | | 0 |
 
 Two shared mounts were `leased` and one was `off`. One more of each mode was frozen and killed.
 
@@ -404,9 +406,10 @@ Two shared mounts were `leased` and one was `off`. One more of each mode was fro
 | Full | `0307f047` | 29 | 13,113 | 3 | 2 | 0 |
 | Only pins and markers | `0307f047` | 22 | 101 | 18 | 23 | 0 |
 | Full | `a955cfad` | 27 | 48,073 | 11 | 8 | 0 |
+| Full, after the last fixes | `ba116a68` | 24 | 38,180 | 9 | 6 | 0 |
 
 In the two starved passes, single operations took up to 94 s, once without any fault. All roles then shared one scheduler group with the recordings of the AOT caches, and the coordinators' loops lagged by 10 s.
-With a session for each role and no recording of the store's cache, the two Java passes at `a955cfad` took at most 4.3 s for an operation. Earlier ones took up to 32 s, beside a pause of 20 s and kills of all store nodes. Stall bounds were not checked.
+With a session for each role and no recording of the store's cache, the longest operation of a Java pass took from 2.8 s to 32 s, the latter across two kills of all store nodes. One publication with a deadline of 25 ms took 317 attempts and 28 s; its cause was not isolated. Stall bounds were not checked.
 
 ### Wrong guesses
 
