@@ -66,4 +66,4 @@ The remaining trace variant changed the locale, and broke the script that printe
 
 ## Simulator
 
-Seeds 1 to 100 and 100,001 to 115,000 passed. That is half of the planned 30,000. With `spate simulate --seed FIRST --count 2000 --threads 4`, a seed took 0.19 to 0.39 CPU seconds. The first 100 took 1.35 each, and a run of 1,000 took 0.52, so a short run overestimates the cost.
+Seeds 1 to 100 and 100,001 to 115,000 passed on d9d1b94e, and seeds 120,001 to 130,000 on a955cfad. That is 25,100 of the planned 30,000, with no failure. A run from seed 115,001 got about one core, and was stopped before it reported. With `spate simulate --seed FIRST --count 2000 --threads 4`, a seed took 0.19 to 0.39 CPU seconds. The first 100 took 1.35 each, and a run of 1,000 took 0.52, so a short run overestimates the cost.
