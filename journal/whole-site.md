@@ -17,6 +17,7 @@ The first runs left these open:
 7. 60 mounts ran out of workers, on a store whose commits took 25 ms when idle. Where is the limit of 200 mounts on 40 machines?
 8. Does the cold burst hold, now that a backlog no longer ejects each owner?
 9. The fleet stopped at the 400 cores of its machines. Does it reach 600 on 150 machines, with generators that are not saturated?
+10. Does the cold burst hold on store machines of 8 cores, where a host's other tenants leave enough?
 
 All machines are virtual, with TLS, a round trip of 2 ms, and 4 cores unless stated otherwise. Bursts are the standard one, with a fault every 10 s. Pairs are reads / writes.
 
@@ -29,6 +30,9 @@ All machines are virtual, with TLS, a round trip of 2 ms, and 4 cores unless sta
 | 301c2db2 | None | 225 / 252 | 19 / 35 | 0 / 0 | 230 | 47 | 7 |
 | 301c2db2 | 10% | 1,360 / 1,360 | 36 / 45 | 0 / 0 | 343 | 50 | 16 |
 | 301c2db2 | 10% | 30,147 / 29,884 | 40 / 43 | 0 / 0 | 403 | 56 | 20 |
+| f91acd66, on other machines | 10% | 21,758 / 21,627 | 51 / 57 | 0 / 0 | 411 | 58 | 44 |
+| The same | 10% | Infinite | 109 / 103 | 0 / 71,305 | 400 | 57 | 40 |
+| The same | 10% | 28,705 / 28,443 | 41 / 49 | 0 / 0 | 400 | 55 | 31 |
 
 ### A backlog that ejected each owner
 
@@ -46,6 +50,13 @@ joined the backlog, which reached 20,000 requests and lasted 36 s. The rule for 
 
 In `FleetTest`, a delay that follows one partition ejects 2 of 20 instances in 5 s, against 11.
 
+### One saturated store node
+
+f91acd66 has that rule, and **its three runs were no better**. In the one that was examined the cascade was gone: no partition changed its owner more than 12 times, and no ejected instance had a delay over 82 ms.
+Instead reads waited for seconds inside instances whose loops were 65% busy, and the store's reads stayed near 33,000 a second, against 45,000 before. These machines lost more time to their hosts, and in each run one store machine had about two of its four cores stolen and under half a core idle.
+Only a shard's leader serves reads, so the likely cause is that one such machine holds up every worker that touches its shard. The store's CPU time per operation was also 10 to 20% higher.
+That build lets level 0 grow to 16 files instead of 8, which may be the reason; the two were not compared on the same machines.
+
 
 ## The standard burst, and the size of the store
 
@@ -61,7 +72,7 @@ No operation was wrong or unfinished. The rows are on different machines, except
 
 - **The fleet grows to about one instance per machine**, whatever their number. With 100, each of the 12 generators sent 58,000 TCP segments a second through its tunnel, and the latency was worse than with 44. With 40 generators a large fleet did no harm.
 - **Three store machines of 8 cores carry the burst**, although two of them lost up to half of their cores to their hosts. Three of 4 cores had a third of a core idle, half of their busy time in the kernel, and a backlog that cleared 4 s after the peak.
-  They already had [paced queries](commit-packets.md). `store.batch.interval=5ms` with `coordinator.query.rate=4000` was not tried.
+  They already had [paced queries](horizons.md). `store.batch.interval=5ms` with `coordinator.query.rate=4000` was not tried.
 - **The bill.** With one core for each instance, a day with two one-hour bursts takes 576 core-hours for that store and 308 for 10 to 44 instances: 884, against the goal of 600 and 1,632 for a fixed fleet. The 42 spares hold 8.5 GiB and no core while suspended,
   but each is trained again every 15 minutes for about 32 CPU seconds, which is 36 core-hours a day. A store of 4-core machines would give 596.
 
