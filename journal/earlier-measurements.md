@@ -660,3 +660,85 @@ The command takes about half an hour. Every case passed, one of them slowly:
 
 The 20 million entries were listed with a heap of 160 MiB in each namenode, and by `spate fs du` with 32 MiB. The first page took 14 ms. The median page of 1,000 entries
 took 3.2 ms in the first fifth and 4.1 ms in the last, while writers added 481,000 files.
+
+## The manual's figures before the last runs for 0.2
+
+### Bursts and saturation on one machine
+
+    bench/burst.sh
+
+The script runs the `pipeline` workload on a new default cluster, so the figures include JIT compilation. A burst rises from 3,000 operations per second with 40,000 workers, while a namenode is killed or frozen every 10 s. Each cell lists its runs.
+
+| Measurement | Result | Goal |
+|---|---|---|
+| Burst to 100,000 ops/s: worst-window p99, ms | 18 / 39, 21 / 50, 15 / 40 | 10 / 30 |
+| Its read p50, ms | 0.73, 0.72, 0.67 | 0.5 |
+| Its server CPU time per operation, µs | 217, 210, 189 | 100 |
+| Saturated rate, ops/s | 240,000, 227,000, 261,000 | 550,000 |
+| Burst to 250,000 ops/s: worst-window p99, ms (measured before the trash was added) | 506 / 467, 295 / 266 | 25 / 50 |
+
+None of these goals is met. The first cluster of a build is slower, because it has no AOT cache yet.
+
+The [trash](../docs/trash.md) costs 10% of the saturated rate. On a new cluster without a preceding burst, `spate bench run pipeline --warmup 8s --duration 20s` reached a median of 324,000 ops/s with it, and 359,000 without. An idle cluster of 10 namenodes uses about 0.55 cores.
+
+### Bursts on separate machines
+
+    spate bench run WORKLOAD --workers 40000 --profile 3000:5s,3000-250000:30s,250000:30s --fault-interval 10s
+
+These runs were [a series](../docs/benchmarking.md#a-series-of-bursts) on 6 store nodes, 3 coordinators, 40 invokers and 12 load generators, before the trash was added. The workers of a generator shared its connections, and the fleet grew from 10 namenodes. The probe is a bare TCP round trip during the same run.
+
+| Workload | Worst-window p99, ms | p50, ms | Longest, ms | Server CPU, µs | Most namenodes | Probe p99, ms |
+|---|---|---|---|---|---|---|
+| `pipeline` | 121 / 270 | 8.5 / 24 | 1,376 | 164 | 40 | 42 |
+| `pipeline` | 201 / 158 | 7.4 / 23 | 668 | 154 | 40 | 44 |
+| `pipeline` | 99 / 115 | 6.3 / 21 | 725 | 155 | 38 | 39 |
+| `cromwell` | 76 / 110 | 6.4 / 19 | 659 | 140 | 37 | 37 |
+| `pipeline`, to 500,000 ops/s | 3,178 / 3,211 | 21 / 37 | 6,128 | 111 | 47 | 47 |
+
+Every operation finished, and the fleet used about 1.3 times the instance-seconds of one that follows the load perfectly. The goal is a worst-window p99 of 25 / 50 ms, or 1.25 / 2.5 times the probe's p99 if that is more. No run meets it, and [the journal](where-the-time-goes.md) shows where the time goes. One very large Spark job and some shapes of `random` have had a p99 of seconds at this rate.
+
+### Many clients, mounts and zones
+
+These runs had a quarter of that load, 62,500 operations or calls per second. They used 3 separate machines for the store and the coordinators, 10 or 12 for namenodes, and 10 with 8 cores for the load. Each row is one run, and [the journal](many-clients.md) has the others. They precede [changes to the caches](cache-traffic.md) and to the mount that aim at the second and third rows.
+
+| Load | Result |
+|---|---|
+| `pipeline`, 10 clients | The worst-window p99 was 130 / 193 ms. |
+| `pipeline --clients nodes`, 250 caching clients | The fleet fell behind, with a worst-window p99 of 3,572 / 3,703 ms. |
+| `tasks --max-file-bytes 4096`, 50 new mounts | The cluster saturated near 25,000 calls per second. |
+| `pipeline`, while one of three zones loses power | No operation failed. The longest took 1.45 s, and the p99 was normal after 6 s. |
+
+
+### Through mounts, against CephFS
+
+[`bench/compare-mounts.py`](../docs/benchmarking.md#comparing-with-cephfs) alternated three times between Spate and CephFS 16.2 with `ceph-fuse`, on one machine. Spate had two shared mounts with `client.cache.mode=leased`, and did not have the trash yet. The host withheld about 245 core-seconds from the first run of each.
+
+The tables give medians, with Spate's range. A ratio above 1 means that Spate is faster.
+
+| Measurement | Spate | CephFS | Ratio |
+|---|--:|--:|--:|
+| `tasks` per second, 32 workers | 94 (34–104) | 24 | 3.9 |
+| Its worst-window p99 of reading calls, ms | 8.8 (7.9–28) | 39 | 4.4 |
+| Its worst-window p99 of writing calls, ms | 26 (23–77) | 59 | 2.3 |
+| Write 1 GiB with `fsync`, MB/s | 683 (543–703) | 349 | 2 |
+| Read it on the other mount, MB/s | 1,040 (635–1,140) | 371 | 2.8 |
+
+| `mount-benchmark`, ms | Spate | CephFS | Ratio |
+|---|--:|--:|--:|
+| Stat at depth 8 | 0.0038 (0.0037–0.0059) | 1.5 | 398 |
+| Open, read 4 KiB, close | 0.27 (0.24–0.35) | 1.1 | 4 |
+| Create 4 KiB | 4.7 (3–8.1) | 2.4 | 0.51 |
+| The same with `fsync` | 3.8 (3–8.5) | 6.6 | 1.7 |
+| `mkdir -p`, 5 levels | 17 (12–25) | 13 | 0.77 |
+| Rename | 1.7 (1.6–3.7) | 5 | 2.8 |
+| Create 10,000 empty files | 19,800 (17,400–31,500) | 10,700 | 0.54 |
+| `ls -l` of them on the other mount | 254 (215–316) | 9,520 | 37 |
+| The same again | 147 (126–176) | 6,000 | 41 |
+| `tar -x`, 1,000 files | 4,680 (4,090–8,630) | 2,600 | 0.56 |
+| `git status`, 1,000 files | 58 (49–81) | 533 | 9.2 |
+| Import 300 Python modules | 300 (271–442) | 2,500 | 8.3 |
+| 160 tasks in 16 processes | 1,710 (1,620–2,740) | 2,450 | 1.4 |
+| The other mount sees a create | 2.4 (1.9–3.2) | 13 | 5.2 |
+| It sees an overwrite | 2.3 (1.9–3.1) | 6.8 | 3 |
+| It sees an unlink | 2.1 (2–2.8) | 4.5 | 2.1 |
+| Geometric mean | | | 4 |

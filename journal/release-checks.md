@@ -49,7 +49,7 @@ The quickstart and both Java examples passed. In a fresh clone, `bin/spate demo`
 | SQLite, first run | 3 | Not compared | 1 | 24.0 s |
 | SQLite, second run | 3 | Identical | 1 | 8.6 s |
 
-No answer was wrong, and fsck found no damage. Each failure is the stall bound of the chaos run that injects a fault every 1.5 s. In the one log that was read in full, namenodes were killed faster than the busy machine started them. The examples were not repeated on an idle machine, so that cause is not proven for the others.
+No answer was wrong, and fsck found no damage. Each failure is the stall bound of the chaos run that injects a fault every 1.5 s. In the one log that was read in full, namenodes were killed faster than the busy machine started them. On ba116a68, with 16 to 18 cores that ran little else, Cromwell, Spark, the copy (of a smaller environment) and SQLite each passed in one run, within the same bound.
 
 The scripts used to stop at that failure without a cause, and before the comparison. They now print the cause and compare the outputs, and still fail. The bound is unchanged. The Spark example also looked for its jar where only a checkout has it.
 
@@ -66,4 +66,8 @@ The remaining trace variant changed the locale, and broke the script that printe
 
 ## Simulator
 
-Seeds 1 to 100 and 100,001 to 115,000 passed on d9d1b94e, and seeds 120,001 to 130,000 on a955cfad. That is 25,100 of the planned 30,000, with no failure. A run from seed 115,001 got about one core, and was stopped before it reported. With `spate simulate --seed FIRST --count 2000 --threads 4`, a seed took 0.19 to 0.39 CPU seconds. The first 100 took 1.35 each, and a run of 1,000 took 0.52, so a short run overestimates the cost.
+Seeds 1 to 100 and 100,001 to 115,000 passed on d9d1b94e, and seeds 120,001 to 130,000 on a955cfad. Seeds 200,001 to 230,000 passed on the code of 61d60850, which differs from the release's servers by one rule for ejections. That is 55,100 with no failure. A run from seed 115,001 got about one core, and was stopped before it reported. With `spate simulate --seed FIRST --count 2000 --threads 4`, a seed took 0.19 to 0.39 CPU seconds. The first 100 took 1.35 each, and a run of 1,000 took 0.52, so a short run overestimates the cost.
+
+## Scripts of earlier bugs
+
+All 198 scripts that reproduce earlier bugs passed on ba116a68, with the trash on, and so did the [independent audit](independent-audit.md).

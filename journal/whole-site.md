@@ -23,7 +23,7 @@ All machines are virtual, with TLS, a round trip of 2 ms, and 4 cores unless sta
 
 ## Cold entries
 
-20 store nodes, 3 coordinators, 48 machines for namenodes and 14 generators. The import of 2.3 billion entries took about 130 s on each store machine. A first attempt was refused, correctly, because the coordinators' machines did not exist yet and so could not be shown to be stopped.
+20 store nodes, 3 coordinators, 48 machines for namenodes and 14 generators. The import of 2.3 billion entries took 195 s on the slowest store machine. A first attempt was refused, correctly, because the coordinators' machines did not exist yet and so could not be shown to be stopped.
 
 | Build | Cold entries | Worst-window p99, ms | p50, ms | Wrong / unfinished | Server CPU, µs | Instances | Probe's p99, ms |
 |---|---|---|---|---|---|---|---|
@@ -33,6 +33,8 @@ All machines are virtual, with TLS, a round trip of 2 ms, and 4 cores unless sta
 | f91acd66, on other machines | 10% | 21,758 / 21,627 | 51 / 57 | 0 / 0 | 411 | 58 | 44 |
 | The same | 10% | Infinite | 109 / 103 | 0 / 71,305 | 400 | 57 | 40 |
 | The same | 10% | 28,705 / 28,443 | 41 / 49 | 0 / 0 | 400 | 55 | 31 |
+| f91acd66, store machines of 8 cores, 64 for namenodes, 20 generators | 10% | 1,286 / 1,294 | 34 / 42 | 0 / 0 | 407 | 67 | 19 |
+| The same | 10% | 2,753 / 2,720 | 51 / 54 | 0 / 0 | 407 | 66 | 67 |
 
 ### A backlog that ejected each owner
 
@@ -56,6 +58,9 @@ f91acd66 has that rule, and **its three runs were no better**. In the one that w
 Instead reads waited for seconds inside instances whose loops were 65% busy, and the store's reads stayed near 33,000 a second, against 45,000 before. These machines lost more time to their hosts, and in each run one store machine had about two of its four cores stolen and under half a core idle.
 Only a shard's leader serves reads, so the likely cause is that one such machine holds up every worker that touches its shard. The store's CPU time per operation was also 10 to 20% higher.
 That build lets level 0 grow to 16 files instead of 8, which may be the reason; the two were not compared on the same machines.
+
+On store machines of 8 cores both runs kept up, and the store served 40,000 reads a second. That supports the cause, although those runs also had more of the other machines. Their tail was the slowest generators', which lost over two cores to their hosts:
+the median generator had a read p99 of 913 and 627 ms. **The goal of twice the ordinary burst's p99 is still missed.** Reads from followers, which would let a shard avoid its slow machine, were not tried.
 
 
 ## The standard burst, and the size of the store
@@ -128,11 +133,15 @@ and a saturated instance at the end of the ramp. Read replicas do not serve cach
 | Build | Machines for namenodes; generators | Most instances | Worst-window p99, ms | p99 of each peak, ms | Unfinished | Return |
 |---|---|---|---|---|---|---|
 | 301c2db2 | 100; 12 | 461 | 4,260 / 4,227 | 3,817 / 3,785 and 1,335 / 1,311 | 0 | 88 and 141 instances after 65 s |
+| f91acd66 | 152; 30 | 608 | 33,554 / 33,554 | 32,244 / 32,244 and 25,297 / 25,297 | 0 | 70 and 59 instances after 90 s |
 
-The autoscaler stops at the machines' core count while there is a queueing delay. The loops were a third busy; each generator sent 80,000 segments a second and each coordinator 100,000, and the median generator's read p99 in the second peak was 256 ms.
-Scale-in takes two steps of about 35 s, because hundreds of idle instances together look like the load of 90. A second attempt, on 152 machines, produced nothing: its script reached the machines 55 s late, and the generators' setup missed its deadline.
+In the first run the autoscaler stopped at the machines' core count, as it does while there is a queueing delay. The loops were a third busy; each generator sent 80,000 segments a second and each coordinator 100,000, and the median generator's read p99 in the second peak was 256 ms.
+Scale-in takes two steps of about 35 s, because hundreds of idle instances together look like the load of 90. An attempt between the two produced nothing: its script reached the machines 55 s late, and the generators' setup missed its deadline.
 
-These two ran on the first row's machines and build, beside `pipeline` at 10,000 ops/s:
+**With 600 instances both bursts finish, but the service carries only 130,000 to 180,000 ops/s.** The loops were a fifth busy, and stores and generators had idle cores. Each coordinator sent 95,000 to 120,000 segments a second, with two cores in the kernel and under one idle,
+which is the most that any of these machines was seen to send. Every operation needs their answer, so they are the likely limit. The query rate is capped, but each instance's renewals and reports are not. The fleet also started at 123 instances, which the setup had requested, and neither return reached 10.
+
+The stampede and the storm ran on the first row's machines and build, beside `pipeline` at 10,000 ops/s:
 
 | Scenario | Result | Goal |
 |---|---|---|
