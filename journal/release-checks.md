@@ -71,3 +71,12 @@ Seeds 1 to 100 and 100,001 to 115,000 passed on d9d1b94e, and seeds 120,001 to 1
 ## Scripts of earlier bugs
 
 All 198 scripts that reproduce earlier bugs passed on ba116a68, with the trash on, and so did the [independent audit](independent-audit.md).
+
+## Against the first version
+
+`bench/burst.sh 100k` alternated on one 32-core machine. No operation was wrong or unfinished. Pairs are reads / writes.
+
+| Commit | Worst-window p99, ms | Server CPU per operation, µs | Stolen core-seconds |
+|---|---|---|---|
+| e127f6e | 33,423 / 33,292, 1,655 / 1,876, 1,065 / 1,343 | 415, 299, 297 | 35, 3, 8 |
+| f16a6819 | 18 / 53, 9.7 / 28, 12 / 32 | 205, 192, 183 | 39, 2, 15 |
